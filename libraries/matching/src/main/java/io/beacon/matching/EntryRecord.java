@@ -7,7 +7,6 @@ import static io.beacon.matching.NativeMemory.getUnsignedByte;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 
@@ -16,11 +15,6 @@ final class EntryRecord {
     static final int NO_SIDE = Side.NONE.value();
     static final int BUY = Side.BUY.value();
     static final int SELL = Side.SELL.value();
-    static final int GOOD_TILL_CANCELLED = OrderType.GOOD_TILL_CANCELLED.value();
-    static final int FILL_OR_KILL = OrderType.FILL_OR_KILL.value();
-    static final int POST_ONLY = OrderType.POST_ONLY.value();
-    static final int MARKET = OrderType.MARKET.value();
-    static final int QUOTE_MARKET = OrderType.QUOTE_MARKET.value();
     static final int CANCEL_TAKER = SelfTradePrevention.CANCEL_TAKER.value();
     static final int CANCEL_MAKER = SelfTradePrevention.CANCEL_MAKER.value();
     static final int CANCEL_BOTH = SelfTradePrevention.CANCEL_BOTH.value();

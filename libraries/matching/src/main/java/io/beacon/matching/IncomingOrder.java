@@ -96,7 +96,7 @@ final class IncomingOrder {
         active = true;
         takerAccountId = book.getAccountId(taker);
         quoteBudget = getPrice(taker) == 0 ? findBudget(quoteAmount) : NO_BUDGET;
-        checking = getOrderType(taker) == EntryRecord.FILL_OR_KILL;
+        checking = OrderTypes.requiresCompleteFill(getOrderType(taker));
         if (checking) {
             fillOrKillCheck.startCheck(makerSide, Math.max(limitKey, bandKey));
         }
@@ -110,7 +110,7 @@ final class IncomingOrder {
                 checkNextOrder();
             } else if (book.hasOrderWithin(makerSide, limitKey)) {
                 takeOrder(book.getBestOrder(makerSide));
-            } else if (getOrderType(taker) == EntryRecord.GOOD_TILL_CANCELLED) {
+            } else if (OrderTypes.canRest(getOrderType(taker))) {
                 book.addOrderCopy(taker);
                 outcomes.appendReport(OutcomeType.RESTED, OutcomeReason.NONE, taker, true);
                 active = false;
@@ -122,7 +122,7 @@ final class IncomingOrder {
     }
 
     private long findBudget(long quoteAmount) {
-        if (getOrderType(taker) == EntryRecord.QUOTE_MARKET) {
+        if (OrderTypes.hasQuoteAmount(getOrderType(taker))) {
             return quoteAmount;
         }
         FundsLedger funds = book.getFunds();
@@ -168,9 +168,7 @@ final class IncomingOrder {
             executeTrade(makerIndex, maker, quantity);
         } else {
             cancelTaker(
-                    getOrderType(taker) == EntryRecord.MARKET
-                            ? OutcomeReason.INSUFFICIENT_FUNDS
-                            : OutcomeReason.UNFILLED);
+                    OrderTypes.hasQuoteAmount(getOrderType(taker)) ? OutcomeReason.UNFILLED : OutcomeReason.INSUFFICIENT_FUNDS);
         }
     }
 

@@ -1,10 +1,6 @@
 package io.beacon.matching;
 
 import static io.beacon.matching.EntryRecord.BUY;
-import static io.beacon.matching.EntryRecord.GOOD_TILL_CANCELLED;
-import static io.beacon.matching.EntryRecord.MARKET;
-import static io.beacon.matching.EntryRecord.POST_ONLY;
-import static io.beacon.matching.EntryRecord.QUOTE_MARKET;
 import static io.beacon.matching.EntryRecord.SELL;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.RecordPool.NO_RECORD;
@@ -40,7 +36,7 @@ final class NewOrderHandler extends CommandHandler {
             return rejectEntry(entry, session, OutcomeReason.INSUFFICIENT_FUNDS);
         }
         int orderType = EntryRecord.getOrderType(entry);
-        if (orderType != GOOD_TILL_CANCELLED && orderType != POST_ONLY) {
+        if (!OrderTypes.canRest(orderType)) {
             return startTakerOutOfLine(entry, sessionIndex, session);
         }
         long account = sessions.getAccount(sessionIndex, session);
@@ -49,7 +45,7 @@ final class NewOrderHandler extends CommandHandler {
             return rejectEntry(entry, session, reason);
         }
         if (book.isCrossing(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
-            if (orderType == POST_ONLY) {
+            if (OrderTypes.isPostOnly(orderType)) {
                 return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
             }
             if (!controls.isInAuction()) {
@@ -83,7 +79,7 @@ final class NewOrderHandler extends CommandHandler {
     private static boolean isFundedOutOfLine(FundsLedger funds, long entry, long session) {
         int side = EntryRecord.getSide(entry);
         // The cost of a MARKET buy is 0, because it has no price.
-        long requiredAmount = EntryRecord.getOrderType(entry) == QUOTE_MARKET
+        long requiredAmount = OrderTypes.hasQuoteAmount(EntryRecord.getOrderType(entry))
                 ? EntryRecord.getRelatedId(entry)
                 : Math.max(
                         1, FundsLedger.computeCost(side, EntryRecord.getPrice(entry), EntryRecord.getQuantity(entry)));
@@ -100,8 +96,7 @@ final class NewOrderHandler extends CommandHandler {
             return OutcomeReason.INVALID_SIDE;
         }
         int orderType = EntryRecord.getOrderType(entry);
-        if ((orderType < GOOD_TILL_CANCELLED || orderType > MARKET)
-                && !(orderType == QUOTE_MARKET && side == BUY && controls.getRulesVersion() >= 4)) {
+        if (!OrderTypes.isValid(orderType, side, controls)) {
             return OutcomeReason.INVALID_ORDER_TYPE;
         }
         if (EntryRecord.getSelfTradePrevention(entry) > EntryRecord.CANCEL_BOTH) {
@@ -111,8 +106,8 @@ final class NewOrderHandler extends CommandHandler {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
         reason = controls.checkPriceAndQuantity(
-                EntryRecord.getPrice(entry), EntryRecord.getQuantity(entry), orderType >= MARKET);
-        return orderType == QUOTE_MARKET && reason == NONE
+                EntryRecord.getPrice(entry), EntryRecord.getQuantity(entry), !OrderTypes.hasPrice(orderType));
+        return OrderTypes.hasQuoteAmount(orderType) && reason == NONE
                 ? controls.checkQuoteAmount(EntryRecord.getRelatedId(entry))
                 : reason;
     }

@@ -22,6 +22,7 @@ final class OrderRecord {
     static final int QUANTITY = 40;
     static final int FILLED_QUANTITY = 48;
     static final int PADDING = 62;
+    static final int MAX_ORDER_TYPE = 7;
     /** The bytes of side, orderType and selfTradePrevention in the first word of an entry or an outcome. */
     static final long ATTRIBUTE_BYTES_MASK = 0xFFFFFF00L;
 
@@ -79,7 +80,7 @@ final class OrderRecord {
     }
 
     static int getOrderType(long order) {
-        return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> ORDER_TYPE_SHIFT) & 7;
+        return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> ORDER_TYPE_SHIFT) & MAX_ORDER_TYPE;
     }
 
     static int getSelfTradePrevention(long order) {

@@ -1,6 +1,5 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.EntryRecord.POST_ONLY;
 import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.protocol.codec.OutcomeReason.NONE;
@@ -37,11 +36,11 @@ final class ReplaceHandler extends CommandHandler {
         long price = EntryRecord.getPrice(entry);
         long quantity = EntryRecord.getQuantity(entry);
         boolean resting = !book.isCrossing(OrderRecord.getSide(order), price)
-                || (controls.isInAuction() && OrderRecord.getOrderType(order) != POST_ONLY);
+                || (controls.isInAuction() && !OrderTypes.isPostOnly(OrderRecord.getOrderType(order)));
         if (resting) {
             book.changeOrder(
                     index, sessions.getAccount(sessionIndex, session), getNewClientOrderId(entry), price, quantity);
-        } else if (OrderRecord.getOrderType(order) == POST_ONLY) {
+        } else if (OrderTypes.isPostOnly(OrderRecord.getOrderType(order))) {
             return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
         } else if (!incomingOrder.tryFindQuotes(entry, sessionIndex, session)) {
             return true;

@@ -214,6 +214,6 @@ final class Uncross {
     }
 
     private static boolean isPostOnly(long order) {
-        return OrderRecord.getOrderType(order) == EntryRecord.POST_ONLY;
+        return OrderTypes.isPostOnly(OrderRecord.getOrderType(order));
     }
 }

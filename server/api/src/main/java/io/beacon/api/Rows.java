@@ -1,5 +1,7 @@
 package io.beacon.api;
 
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.OrderTerms;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
@@ -49,6 +51,7 @@ final class Rows {
     }
 
     static void writeOrder(ResultSet row, ObjectNode order) throws SQLException {
+        OrderTerms terms = OrderTerms.getTerms(OrderType.valueOf(row.getString("order_type")));
         order.put("id", row.getString("order_id"))
                 .put("clientOrderId", row.getString("client_order_id"))
                 .put("symbol", row.getString("symbol"))
@@ -62,16 +65,11 @@ final class Rows {
                             default -> "canceled";
                         })
                 .put("cancelReason", getLabel(row, "cancel_reason"))
-                .put("type", row.getBigDecimal("price") == null ? "market" : "limit")
+                .put("type", switch (terms.pricing()) { case LIMIT -> "limit"; case MARKET -> "market"; })
                 .put(
                         "timeInForce",
-                        switch (row.getString("order_type")) {
-                            case "GOOD_TILL_CANCELLED" -> "GTC";
-                            case "POST_ONLY" -> "PO";
-                            case "FILL_OR_KILL" -> "FOK";
-                            default -> "IOC";
-                        })
-                .put("postOnly", row.getString("order_type").equals("POST_ONLY"))
+                        switch (terms.timeInForce()) { case GOOD_TILL_CANCELLED -> terms.postOnly() ? "PO" : "GTC"; case IMMEDIATE_OR_CANCEL -> "IOC"; case FILL_OR_KILL -> "FOK"; })
+                .put("postOnly", terms.postOnly())
                 .put("side", getLabel(row, "side"))
                 .put("price", getDecimal(row, "price"))
                 .put("amount", getDecimal(row, "quantity"))

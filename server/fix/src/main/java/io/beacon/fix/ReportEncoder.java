@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.protocol.OrderTerms;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.DecimalPair;
@@ -8,7 +9,6 @@ import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.Fees;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Placement;
@@ -259,7 +259,7 @@ final class ReportEncoder implements TradingState.Listener {
             setIfPresent(
                     report,
                     Price.FIELD,
-                    request.orderType == OrderType.MARKET || request.orderType == OrderType.QUOTE_MARKET
+                    OrderTerms.isUnpriced(request.orderType)
                             ? ""
                             : pair.tick().formatCount(request.price));
         } else {
@@ -332,23 +332,21 @@ final class ReportEncoder implements TradingState.Listener {
         setIfPresent(report, Account.FIELD, order.account);
         report.setString(Symbol.FIELD, pair.getSymbol());
         report.setChar(Side.FIELD, order.side == io.beacon.protocol.codec.Side.BUY ? Side.BUY : Side.SELL);
-        report.setChar(
-                OrdType.FIELD,
-                order.orderType == OrderType.MARKET || order.orderType == OrderType.QUOTE_MARKET
-                        ? OrdType.MARKET
-                        : OrdType.LIMIT);
-        report.setChar(
-                TimeInForce.FIELD,
-                switch (order.orderType) {
-                    case IMMEDIATE_OR_CANCEL, MARKET, QUOTE_MARKET -> TimeInForce.IMMEDIATE_OR_CANCEL;
-                    case FILL_OR_KILL -> TimeInForce.FILL_OR_KILL;
-                    default -> TimeInForce.GOOD_TILL_CANCEL;
+        OrderTerms terms = OrderTerms.getTerms(order.orderType);
+        report.setChar(OrdType.FIELD, switch (terms.pricing()) {
+                    case LIMIT -> OrdType.LIMIT;
+                    case MARKET -> OrdType.MARKET;
                 });
-        if (order.orderType == OrderType.POST_ONLY) {
+        report.setChar(TimeInForce.FIELD, switch (terms.timeInForce()) {
+                    case GOOD_TILL_CANCELLED -> TimeInForce.GOOD_TILL_CANCEL;
+                    case IMMEDIATE_OR_CANCEL -> TimeInForce.IMMEDIATE_OR_CANCEL;
+                    case FILL_OR_KILL -> TimeInForce.FILL_OR_KILL;
+                });
+        if (terms.postOnly()) {
             report.setString(ExecInst.FIELD, "6");
         }
         // Until its ack, the price of a QUOTE_MARKET order is its amount.
-        if (order.price != 0 && order.orderType != OrderType.QUOTE_MARKET) {
+        if (order.price != 0 && !terms.hasQuoteAmount()) {
             report.setString(Price.FIELD, pair.tick().formatCount(order.price));
         }
         report.setString(OrderQty.FIELD, pair.lot().formatCount(order.quantity));

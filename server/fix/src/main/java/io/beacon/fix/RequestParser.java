@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.protocol.OrderTerms;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairIndex;
@@ -391,10 +392,10 @@ final class RequestParser {
             return;
         }
         request.quantity = parseDecimal(message, OrderQty.FIELD, pair.lot(), Failure.INVALID_QUANTITY);
-        if (request.orderType != OrderType.MARKET || message.isSetField(Price.FIELD)) {
+        if (!OrderTerms.isUnpriced(request.orderType) || message.isSetField(Price.FIELD)) {
             request.price = parseDecimal(message, Price.FIELD, pair.tick(), Failure.INVALID_PRICE);
         }
-        if (request.orderType == OrderType.MARKET && request.price != 0) {
+        if (OrderTerms.isUnpriced(request.orderType) && request.price != 0) {
             throw new InvalidRequestException(
                     Failure.INVALID_PRICE, "Price (44) must be absent or 0 in a market order");
         }

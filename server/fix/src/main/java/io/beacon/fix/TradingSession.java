@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.protocol.OrderTerms;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 
@@ -12,7 +13,6 @@ import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
 import io.beacon.protocol.codec.DisconnectReason;
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
@@ -536,7 +536,7 @@ final class TradingSession implements FixApplication, SessionTransport {
             fields.deadlineNanos = command.deadlineNanos();
             if (request.type == Request.QUERY_FUNDS) {
                 fields.relatedId = requireNonNull(core).getAccountId();
-            } else if (request.orderType == OrderType.QUOTE_MARKET) {
+            } else if (OrderTerms.usesQuoteAmount(request.orderType)) {
                 fields.price = 0;
                 fields.relatedId = request.price;
             } else if (request.type != Request.NEW_ORDER && request.order != null) {

@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import io.beacon.protocol.OrderTerms;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Fees;
@@ -7,7 +8,6 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
@@ -93,7 +93,7 @@ public final class ReportEncoder {
     private void writeOrderFields(DecimalPair pair, OutcomeType type, boolean ack) {
         output.writeOptionalIdentifier(Field.ORDER_ID, outcome.orderId());
         output.writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
-        if (ack && outcome.orderTypeRaw() == OrderType.QUOTE_MARKET.value()) {
+        if (ack && OrderTerms.usesQuoteAmount(outcome.orderType())) {
             output.writeString(Field.QUOTE_AMOUNT, pair.createQuoteUnit().formatCount(outcome.relatedId()));
         } else if (ack
                 && outcome.relatedId() != 0

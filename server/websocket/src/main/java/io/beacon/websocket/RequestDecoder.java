@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import io.beacon.protocol.OrderTerms;
 import static io.beacon.websocketprotocol.Field.API_KEY;
 import static io.beacon.websocketprotocol.Field.CANCEL_ON_DISCONNECT;
 import static io.beacon.websocketprotocol.Field.CLIENT_ORDER_ID;
@@ -212,13 +213,13 @@ final class RequestDecoder {
                         SELF_TRADE_PREVENTION, Labels.SELF_TRADE_PREVENTIONS, SelfTradePrevention.CANCEL_TAKER)
                 .value();
         fields.clientOrderId = input.getIdentifier(CLIENT_ORDER_ID);
-        if (orderType == OrderType.QUOTE_MARKET) {
+        if (OrderTerms.usesQuoteAmount(orderType)) {
             fields.relatedId = input.getDecimal(Field.QUOTE_AMOUNT, pair.createQuoteUnit());
         } else if (input.hasField(Field.QUOTE_AMOUNT)) {
             throw MessageException.createForField(
                     ErrorCode.INVALID_FIELD, Field.QUOTE_AMOUNT, "needs the order_type quote_market");
         }
-        fields.price = orderType == OrderType.MARKET || orderType == OrderType.QUOTE_MARKET
+        fields.price = OrderTerms.isUnpriced(orderType)
                 ? input.getOptionalDecimal(PRICE, pair.tick())
                 : input.getDecimal(PRICE, pair.tick());
         fields.quantity = input.getDecimal(QUANTITY, pair.lot());

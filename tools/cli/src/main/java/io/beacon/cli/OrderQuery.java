@@ -1,5 +1,6 @@
 package io.beacon.cli;
 
+import io.beacon.protocol.OrderTerms;
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
@@ -127,10 +128,7 @@ final class OrderQuery implements JournalScanner.Query {
                 outcome.orderId(),
                 Long.toString(outcome.clientOrderId()),
                 outcome.sideRaw() <= Side.SELL.value() ? outcome.side() : Side.NONE,
-                outcome.orderTypeRaw() <= OrderType.MARKET.value()
-                                || outcome.orderTypeRaw() == OrderType.QUOTE_MARKET.value()
-                        ? outcome.orderType()
-                        : OrderType.NONE,
+                OrderTerms.findTerms(outcome.orderType()) == null ? OrderType.NONE : outcome.orderType(),
                 tick.formatCount(outcome.price()),
                 lot.formatCount(outcome.quantity()),
                 lot.formatCount(outcome.filledQuantity()),

@@ -1,5 +1,6 @@
 package io.beacon.bench.scenario;
 
+import io.beacon.protocol.OrderTerms;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 
@@ -39,6 +40,7 @@ public enum CommandKind implements Labeled {
     }
 
     public boolean canRest() {
-        return orderType == OrderType.GOOD_TILL_CANCELLED || orderType == OrderType.POST_ONLY;
+        OrderTerms terms = OrderTerms.findTerms(orderType);
+        return terms != null && terms.canRest();
     }
 }
