@@ -137,4 +137,23 @@ MUTATIONS = [
         "cancelGraceMillis = millis;",
         "cancelGraceMillis = millis * 9 / 10;",
     ),
+    Mutation(
+        "timeout-splits-command",
+        "partition/Sequencer",
+        "copyEntries(buffer, offset, entryCount, timestampNanos);",
+        "copyEntries(buffer, offset, 1, timestampNanos); if (entryCount > 1) { enqueueTimeout(timestampNanos, 0);"
+        " copyEntries(buffer, offset + Records.ENTRY_LENGTH, entryCount - 1, timestampNanos); }",
+    ),
+    Mutation(
+        "snapshot-omits-continuations",
+        "matching/PairState",
+        "continuations.writeFields(fields);",
+        "fields.putInt(0);",
+    ),
+    Mutation(
+        "resume-skips-continuations",
+        "protocol/Continuations",
+        "return distance == 0 ? outcome.previousSessionSequence() : outcome.sequence() - distance;",
+        "return outcome.previousSessionSequence();",
+    ),
 ]

@@ -57,6 +57,12 @@
       <validValue name="SESSION_TIMEOUT">27</validValue>
       <validValue name="UNCROSS">28</validValue>
       <validValue name="CANCEL_ALL_AFTER">29</validValue>
+      <validValue name="CONTINUATION">30</validValue>
+    </enum>
+    <!-- The optional field that a continuation record holds. -->
+    <enum name="ContinuationType" encodingType="uint8">
+      <validValue name="CLIENT_ORDER_TEXT">1</validValue>
+      <validValue name="NEW_CLIENT_ORDER_TEXT">2</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -148,6 +154,7 @@
       <validValue name="PAIR_UNCROSSING">46</validValue>
       <validValue name="INVALID_TIMEOUT">47</validValue>
       <validValue name="CANCEL_ALL_AFTER">48</validValue>
+      <validValue name="INVALID_CONTINUATION">49</validValue>
     </enum>
     <enum name="RefusalReason" encodingType="uint8">
       <validValue name="OVERLOADED">1</validValue>
@@ -182,14 +189,15 @@
       <validValue name="NONE">0</validValue>
       <validValue name="RESTING">1</validValue>
     </enum>
-    <!-- A journal entry, 68 bytes. Bytes 5 to 7 are zero. relatedId is the new client order identifier of a
-         REPLACE. -->
+    <!-- A journal entry, 68 bytes. Bytes 6 and 7 are zero. relatedId is the new client order identifier of a
+         REPLACE. continuationCount is the number of CONTINUATION entries that directly precede a command. -->
     <composite name="Entry">
       <ref name="entryType" type="EntryType"/>
       <ref name="side" type="Side"/>
       <ref name="orderType" type="OrderType"/>
       <ref name="selfTradePrevention" type="SelfTradePrevention"/>
       <ref name="cancelOnDisconnect" type="BooleanType"/>
+      <type name="continuationCount" primitiveType="uint8"/>
       <type name="gatewayId" primitiveType="int32" offset="8"/>
       <type name="sessionId" primitiveType="int32"/>
       <type name="accountId" primitiveType="int32"/>
@@ -198,6 +206,13 @@
       <type name="price" primitiveType="int64"/>
       <type name="quantity" primitiveType="int64"/>
       <type name="relatedId" primitiveType="int64"/>
+      <type name="timestampNanos" primitiveType="int64"/>
+    </composite>
+    <!-- View of a CONTINUATION entry, which has the identifiers of its command, or of a continuation outcome. -->
+    <composite name="Continuation">
+      <ref name="entryType" type="EntryType"/>
+      <ref name="continuationType" type="ContinuationType"/>
+      <type name="words" primitiveType="int64" length="4" offset="28"/>
       <type name="timestampNanos" primitiveType="int64"/>
     </composite>
     <!-- View of an EPOCH_START or SEAL entry, or of its outcome. A SEAL names the next epoch and its owner. -->
@@ -260,7 +275,8 @@
       <type name="revision" primitiveType="int64" offset="20"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
-    <!-- An outcome, 116 bytes. Its first 68 bytes have the layout of Entry. -->
+    <!-- An outcome, 116 bytes. Its first 68 bytes have the layout of Entry, except for bytes 5 to 7. The upper 7 bits of
+         cancelOnDisconnect are 0, or the distance to the last continuation outcome of this one. -->
     <composite name="Outcome">
       <ref name="entryType" type="EntryType"/>
       <ref name="side" type="Side"/>
@@ -410,7 +426,8 @@
     <field name="timestampNanos" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Each command has the next requestSequence, starting at LoginAccepted.firstRequestSequence. -->
+  <!-- Each command has the next requestSequence, starting at LoginAccepted.firstRequestSequence.
+       An identifier of -1 stands for its text. The frame of a command without one may end after its block. -->
   <sbe:message name="NewOrder" id="10">
     <field name="requestSequence" id="1" type="int64"/>
     <field name="pairId" id="2" type="int32"/>
@@ -420,6 +437,7 @@
     <field name="clientOrderId" id="6" type="int64"/>
     <field name="price" id="7" type="int64"/>
     <field name="quantity" id="8" type="int64"/>
+    <data name="clientOrderText" id="30" type="varString"/>
   </sbe:message>
 
   <!-- A NewOrder of the type QUOTE_MARKET: a market buy that spends at most quoteAmount, and buys at most quantity. -->
@@ -430,12 +448,14 @@
     <field name="clientOrderId" id="4" type="int64"/>
     <field name="quantity" id="5" type="int64"/>
     <field name="quoteAmount" id="6" type="int64"/>
+    <data name="clientOrderText" id="30" type="varString"/>
   </sbe:message>
 
   <sbe:message name="CancelOrder" id="11">
     <field name="requestSequence" id="1" type="int64"/>
     <field name="pairId" id="2" type="int32"/>
     <field name="clientOrderId" id="3" type="int64"/>
+    <data name="clientOrderText" id="30" type="varString"/>
   </sbe:message>
 
   <!-- quantity is the new total, including what has been filled. newClientOrderId 0 keeps the identifier. -->
@@ -446,6 +466,8 @@
     <field name="newClientOrderId" id="4" type="int64"/>
     <field name="price" id="5" type="int64"/>
     <field name="quantity" id="6" type="int64"/>
+    <data name="clientOrderText" id="30" type="varString"/>
+    <data name="newClientOrderText" id="31" type="varString"/>
   </sbe:message>
 
   <!-- Side NONE cancels both sides. -->
@@ -467,6 +489,7 @@
     <field name="requestSequence" id="1" type="int64"/>
     <field name="pairId" id="2" type="int32"/>
     <field name="clientOrderId" id="3" type="int64"/>
+    <data name="clientOrderText" id="30" type="varString"/>
   </sbe:message>
 
   <!-- entryType is GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS or RECONCILE_FUNDS. The last four fields become the entry's
@@ -487,6 +510,9 @@
     <field name="partitionId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="outcome" id="4" type="Outcome"/>
+    <!-- The frame ends before these two unless the upper 7 bits of the outcome's cancelOnDisconnect are above 0. -->
+    <data name="clientOrderText" id="30" type="varString"/>
+    <data name="newClientOrderText" id="31" type="varString"/>
   </sbe:message>
 
   <!-- Gateway to client, in the order of the acks. The command was not sequenced and never will be. -->
@@ -576,5 +602,6 @@
     <field name="rulesEntry" id="5" type="RulesEntry"/>
     <field name="accessEntry" id="6" type="AccessEntry"/>
     <field name="fundsRulesEntry" id="10" type="FundsRulesEntry"/>
+    <field name="continuation" id="11" type="Continuation"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -14,7 +14,10 @@ package io.beacon.cluster;
  */
 public enum Feature {
     /** The messages CommandRows and OutcomeRows. */
-    LINK_ROWS(4);
+    LINK_ROWS(4),
+
+    /** Matching rules version 6, and with them snapshot version 11 and the continuations of commands. */
+    MATCHING_RULES_6(4);
 
     /** The level of a catalog that names none, and of a cluster file. */
     public static final int OLDEST_READABLE_LEVEL = 1;

@@ -149,19 +149,34 @@ public final class BeaconClient implements AutoCloseable {
         Objects.requireNonNull(order, "order");
         return submitCommand(
                 pair,
-                session -> session.sendNewOrder(
-                        pair.pairId(),
-                        order.side(),
-                        order.orderType(),
-                        order.selfTradePrevention(),
-                        order.clientOrderId(),
-                        order.price(),
-                        order.quantity(),
-                        0));
+                order.clientOrderText().isEmpty()
+                        ? session -> session.sendNewOrder(
+                                pair.pairId(),
+                                order.side(),
+                                order.orderType(),
+                                order.selfTradePrevention(),
+                                order.clientOrderId(),
+                                order.price(),
+                                order.quantity(),
+                                0)
+                        : session -> session.sendNewOrder(
+                                pair.pairId(),
+                                order.side(),
+                                order.orderType(),
+                                order.selfTradePrevention(),
+                                order.clientOrderText(),
+                                order.price(),
+                                order.quantity(),
+                                0));
     }
 
     public CompletableFuture<Report> cancelOrder(Pair pair, long clientOrderId) {
         return submitCommand(pair, session -> session.sendCancel(pair.pairId(), clientOrderId, 0));
+    }
+
+    public CompletableFuture<Report> cancelOrder(Pair pair, String clientOrderText) {
+        Order.requireValidText(clientOrderText);
+        return submitCommand(pair, session -> session.sendCancel(pair.pairId(), clientOrderText, 0));
     }
 
     /** quantity is the new total, including what has been filled. newClientOrderId 0 keeps the identifier. */
@@ -170,6 +185,18 @@ public final class BeaconClient implements AutoCloseable {
         return submitCommand(
                 pair,
                 session -> session.sendReplace(pair.pairId(), clientOrderId, newClientOrderId, price, quantity, 0));
+    }
+
+    /** An empty newClientOrderText keeps the identifier. */
+    public CompletableFuture<Report> replaceOrder(
+            Pair pair, String clientOrderText, String newClientOrderText, long price, long quantity) {
+        Order.requireValidText(clientOrderText);
+        if (!newClientOrderText.isEmpty()) {
+            Order.requireValidText(newClientOrderText);
+        }
+        return submitCommand(
+                pair,
+                session -> session.sendReplace(pair.pairId(), clientOrderText, newClientOrderText, price, quantity, 0));
     }
 
     /** Cancels the account's orders on one side, or on both for Side.NONE. */
@@ -211,13 +238,21 @@ public final class BeaconClient implements AutoCloseable {
         }
         return submitCommand(
                 pair,
-                session -> session.sendQuoteMarketOrder(
-                        pair.pairId(),
-                        marketBuy.selfTradePrevention(),
-                        marketBuy.clientOrderId(),
-                        marketBuy.quantity(),
-                        quoteAmount,
-                        0));
+                marketBuy.clientOrderText().isEmpty()
+                        ? session -> session.sendQuoteMarketOrder(
+                                pair.pairId(),
+                                marketBuy.selfTradePrevention(),
+                                marketBuy.clientOrderId(),
+                                marketBuy.quantity(),
+                                quoteAmount,
+                                0)
+                        : session -> session.sendQuoteMarketOrder(
+                                pair.pairId(),
+                                marketBuy.selfTradePrevention(),
+                                marketBuy.clientOrderText(),
+                                marketBuy.quantity(),
+                                quoteAmount,
+                                0));
     }
 
     /** Reads the funds of the key's account. This and the next five methods fail with {@link FundsRejectedException} for a rejection. */

@@ -9,9 +9,12 @@ import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.ListOrdersEncoder;
 import io.beacon.protocol.codec.MassCancelEncoder;
 import io.beacon.protocol.codec.NewOrderEncoder;
+import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.QuoteMarketOrderEncoder;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.protocol.codec.ReplaceOrderEncoder;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionHandler;
@@ -57,13 +60,13 @@ public final class ClientContext {
     final boolean supportsProbes;
 
     final MessageBuffer message = new MessageBuffer();
-    final NewOrderEncoder newOrder = new NewOrderEncoder();
-    final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
-    final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
+    private final NewOrderEncoder newOrder = new NewOrderEncoder();
+    private final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
+    private final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
     final MassCancelEncoder massCancel = new MassCancelEncoder();
     final CancelAllAfterEncoder cancelAllAfter = new CancelAllAfterEncoder();
-    final ListOrdersEncoder listOrders = new ListOrdersEncoder();
-    final QuoteMarketOrderEncoder quoteMarketOrder = new QuoteMarketOrderEncoder();
+    private final ListOrdersEncoder listOrders = new ListOrdersEncoder();
+    private final QuoteMarketOrderEncoder quoteMarketOrder = new QuoteMarketOrderEncoder();
     final FundsCommandEncoder fundsCommand = new FundsCommandEncoder();
     final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     final ExecutionReportDecoder executionReport = new ExecutionReportDecoder();
@@ -101,6 +104,67 @@ public final class ClientContext {
 
     public ClientContext(Environment environment, ClientSettings settings, Connector connector) {
         this(environment, settings, connector, false);
+    }
+
+    NewOrderEncoder encodeNewOrder(
+            long requestSequence,
+            int pairId,
+            Side side,
+            OrderType orderType,
+            SelfTradePrevention selfTradePrevention,
+            long clientOrderId,
+            long price,
+            long quantity) {
+        return message.beginMessage(newOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .side(side)
+                .orderType(orderType)
+                .selfTradePrevention(selfTradePrevention)
+                .clientOrderId(clientOrderId)
+                .price(price)
+                .quantity(quantity);
+    }
+
+    CancelOrderEncoder encodeCancel(long requestSequence, int pairId, long clientOrderId) {
+        return message.beginMessage(cancelOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .clientOrderId(clientOrderId);
+    }
+
+    ReplaceOrderEncoder encodeReplace(
+            long requestSequence, int pairId, long clientOrderId, long newClientOrderId, long price, long quantity) {
+        return message.beginMessage(replaceOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .clientOrderId(clientOrderId)
+                .newClientOrderId(newClientOrderId)
+                .price(price)
+                .quantity(quantity);
+    }
+
+    ListOrdersEncoder encodeListOrders(long requestSequence, int pairId, long clientOrderId) {
+        return message.beginMessage(listOrders)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .clientOrderId(clientOrderId);
+    }
+
+    QuoteMarketOrderEncoder encodeQuoteMarketOrder(
+            long requestSequence,
+            int pairId,
+            SelfTradePrevention selfTradePrevention,
+            long clientOrderId,
+            long quantity,
+            long quoteAmount) {
+        return message.beginMessage(quoteMarketOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .selfTradePrevention(selfTradePrevention)
+                .clientOrderId(clientOrderId)
+                .quantity(quantity)
+                .quoteAmount(quoteAmount);
     }
 
     private ClientContext(

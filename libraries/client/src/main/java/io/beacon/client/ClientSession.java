@@ -1,5 +1,7 @@
 package io.beacon.client;
 
+import static io.beacon.protocol.ClientOrderTexts.NO_ID;
+
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RequestSequences;
@@ -33,7 +35,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * One trading session: it logs in, numbers commands, checks the order of what it receives, and after a failure resumes
  * on the next gateway, which resolves every outstanding command and delivers every missed report. It never resends a
- * command. Used only on the environment's thread; sending and receiving allocate nothing.
+ * command. Used only on the environment's thread; sending and receiving allocate nothing, except for a text identifier.
  *
  * <p>Each send method requires {@link #canSend}, returns the command's request sequence, and takes a tag that comes back
  * with the result.
@@ -146,27 +148,38 @@ public final class ClientSession {
             long quantity,
             long tag) {
         long requestSequence = addCommand(pairId, tag);
-        context.message
-                .beginMessage(context.newOrder)
-                .requestSequence(requestSequence)
-                .pairId(pairId)
-                .side(side)
-                .orderType(orderType)
-                .selfTradePrevention(selfTradePrevention)
-                .clientOrderId(clientOrderId)
-                .price(price)
-                .quantity(quantity);
+        context.encodeNewOrder(
+                requestSequence, pairId, side, orderType, selfTradePrevention, clientOrderId, price, quantity);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    public long sendNewOrder(
+            int pairId,
+            Side side,
+            OrderType orderType,
+            SelfTradePrevention selfTradePrevention,
+            String clientOrderText,
+            long price,
+            long quantity,
+            long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.encodeNewOrder(requestSequence, pairId, side, orderType, selfTradePrevention, NO_ID, price, quantity)
+                .clientOrderText(clientOrderText);
         link.sendMessage();
         return requestSequence;
     }
 
     public long sendCancel(int pairId, long clientOrderId, long tag) {
         long requestSequence = addCommand(pairId, tag);
-        context.message
-                .beginMessage(context.cancelOrder)
-                .requestSequence(requestSequence)
-                .pairId(pairId)
-                .clientOrderId(clientOrderId);
+        context.encodeCancel(requestSequence, pairId, clientOrderId);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    public long sendCancel(int pairId, String clientOrderText, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.encodeCancel(requestSequence, pairId, NO_ID).clientOrderText(clientOrderText);
         link.sendMessage();
         return requestSequence;
     }
@@ -175,14 +188,18 @@ public final class ClientSession {
     public long sendReplace(
             int pairId, long clientOrderId, long newClientOrderId, long price, long quantity, long tag) {
         long requestSequence = addCommand(pairId, tag);
-        context.message
-                .beginMessage(context.replaceOrder)
-                .requestSequence(requestSequence)
-                .pairId(pairId)
-                .clientOrderId(clientOrderId)
-                .newClientOrderId(newClientOrderId)
-                .price(price)
-                .quantity(quantity);
+        context.encodeReplace(requestSequence, pairId, clientOrderId, newClientOrderId, price, quantity);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    /** An empty newClientOrderText keeps the identifier. */
+    public long sendReplace(
+            int pairId, String clientOrderText, String newClientOrderText, long price, long quantity, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.encodeReplace(requestSequence, pairId, NO_ID, newClientOrderText.isEmpty() ? 0 : NO_ID, price, quantity)
+                .clientOrderText(clientOrderText)
+                .newClientOrderText(newClientOrderText);
         link.sendMessage();
         return requestSequence;
     }
@@ -213,11 +230,14 @@ public final class ClientSession {
     /** clientOrderId 0 lists all open orders of the account on the pair. */
     public long sendListOrders(int pairId, long clientOrderId, long tag) {
         long requestSequence = addCommand(pairId, tag);
-        context.message
-                .beginMessage(context.listOrders)
-                .requestSequence(requestSequence)
-                .pairId(pairId)
-                .clientOrderId(clientOrderId);
+        context.encodeListOrders(requestSequence, pairId, clientOrderId);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    public long sendListOrders(int pairId, String clientOrderText, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.encodeListOrders(requestSequence, pairId, NO_ID).clientOrderText(clientOrderText);
         link.sendMessage();
         return requestSequence;
     }
@@ -231,14 +251,22 @@ public final class ClientSession {
             long quoteAmount,
             long tag) {
         long requestSequence = addCommand(pairId, tag);
-        context.message
-                .beginMessage(context.quoteMarketOrder)
-                .requestSequence(requestSequence)
-                .pairId(pairId)
-                .selfTradePrevention(selfTradePrevention)
-                .clientOrderId(clientOrderId)
-                .quantity(quantity)
-                .quoteAmount(quoteAmount);
+        context.encodeQuoteMarketOrder(
+                requestSequence, pairId, selfTradePrevention, clientOrderId, quantity, quoteAmount);
+        link.sendMessage();
+        return requestSequence;
+    }
+
+    public long sendQuoteMarketOrder(
+            int pairId,
+            SelfTradePrevention selfTradePrevention,
+            String clientOrderText,
+            long quantity,
+            long quoteAmount,
+            long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.encodeQuoteMarketOrder(requestSequence, pairId, selfTradePrevention, NO_ID, quantity, quoteAmount)
+                .clientOrderText(clientOrderText);
         link.sendMessage();
         return requestSequence;
     }

@@ -1,9 +1,11 @@
 package io.beacon.client;
 
 import io.beacon.protocol.ConfigurationFields;
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the position in the pair's outcome stream
  * @param entrySequence the position of the causing command in the pair's journal
  * @param pairEvent the content of an entry about the whole pair, whose session and order fields are 0 or NONE
+ * @param clientOrderText the text of clientOrderId in a session's report, or empty
+ * @param newClientOrderText the text of relatedId in the ack of a REPLACE, or empty
  */
 public record Report(
         int pairId,
@@ -48,11 +52,80 @@ public record Report(
         long quantity,
         long remainingQuantity,
         long filledQuantity,
-        @Nullable PairEvent pairEvent) {
+        @Nullable PairEvent pairEvent,
+        String clientOrderText,
+        String newClientOrderText) {
     private static final OutcomeDecoder EMPTY_OUTCOME =
             new OutcomeDecoder().wrap(new UnsafeBuffer(new byte[OutcomeDecoder.ENCODED_LENGTH]), 0);
 
+    /** Creates a report without texts. */
+    public Report(
+            int pairId,
+            int partitionId,
+            long epoch,
+            long sequence,
+            long entrySequence,
+            long timestampNanos,
+            OutcomeType outcomeType,
+            OutcomeReason reason,
+            EntryType entryType,
+            int sessionId,
+            int accountId,
+            long requestSequence,
+            long orderId,
+            long clientOrderId,
+            long relatedId,
+            Side side,
+            OrderType orderType,
+            Placement placement,
+            long price,
+            long quantity,
+            long remainingQuantity,
+            long filledQuantity,
+            @Nullable PairEvent pairEvent) {
+        this(
+                pairId,
+                partitionId,
+                epoch,
+                sequence,
+                entrySequence,
+                timestampNanos,
+                outcomeType,
+                reason,
+                entryType,
+                sessionId,
+                accountId,
+                requestSequence,
+                orderId,
+                clientOrderId,
+                relatedId,
+                side,
+                orderType,
+                placement,
+                price,
+                quantity,
+                remainingQuantity,
+                filledQuantity,
+                pairEvent,
+                "",
+                "");
+    }
+
+    /** Copies a message that a {@link SessionListener} has received. It consumes the message's texts. */
+    public static Report copyMessage(ExecutionReportDecoder message) {
+        OutcomeDecoder outcome = message.outcome();
+        boolean hasTexts = Continuations.readDistance(outcome.buffer(), outcome.offset()) > 0;
+        String text = hasTexts ? message.clientOrderText() : "";
+        String newText = hasTexts ? message.newClientOrderText() : "";
+        return copyOutcome(message.pairId(), message.partitionId(), message.epoch(), outcome, text, newText);
+    }
+
     static Report copyOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+        return copyOutcome(pairId, partitionId, epoch, outcome, "", "");
+    }
+
+    private static Report copyOutcome(
+            int pairId, int partitionId, long epoch, OutcomeDecoder outcome, String text, String newText) {
         PairEvent pairEvent = decodePairEvent(outcome);
         // A pair event occupies the bytes of the session and order fields.
         OutcomeDecoder fields = pairEvent == null ? outcome : EMPTY_OUTCOME;
@@ -79,7 +152,9 @@ public record Report(
                 fields.quantity(),
                 fields.remainingQuantity(),
                 fields.filledQuantity(),
-                pairEvent);
+                pairEvent,
+                text,
+                newText);
     }
 
     private static @Nullable PairEvent decodePairEvent(OutcomeDecoder outcome) {

@@ -110,7 +110,7 @@ final class SessionDriver implements SessionListener {
 
     @Override
     public void onAck(long tag, ExecutionReportDecoder report) {
-        Report ack = copyReport(report);
+        Report ack = Report.copyMessage(report);
         try {
             deliverReport(ack);
         } finally {
@@ -120,7 +120,7 @@ final class SessionDriver implements SessionListener {
 
     @Override
     public void onOrderReport(ExecutionReportDecoder report) {
-        deliverReport(copyReport(report));
+        deliverReport(Report.copyMessage(report));
     }
 
     @Override
@@ -177,10 +177,6 @@ final class SessionDriver implements SessionListener {
             sentPairRequestCount = pairRequests.size();
             session.requestPairList();
         }
-    }
-
-    private static Report copyReport(ExecutionReportDecoder message) {
-        return Report.copyOutcome(message.pairId(), message.partitionId(), message.epoch(), message.outcome());
     }
 
     private void deliverReport(Report report) {

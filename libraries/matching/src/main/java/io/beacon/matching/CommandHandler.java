@@ -37,9 +37,21 @@ abstract class CommandHandler {
                 locator, sessionIndex, SessionTable.getAccountId(session), EntryRecord.getClientOrderId(entry));
     }
 
+    /** Like findNamedOrder, but the order must also have the entry's text, because two texts can have one clientOrderId. */
+    final int findExistingOrder(long entry, int sessionIndex, long session, long locator) {
+        int index = findNamedOrder(entry, sessionIndex, session, locator);
+        return EntryRecord.getContinuationCount(entry) == 0
+                        || index == NO_RECORD
+                        || book.getFieldTable()
+                                .hasEqualFieldsOutOfLine(
+                                        OrderRecord.getOrderId(book.getAddress(index)), outcomes.commandFields)
+                ? index
+                : NO_RECORD;
+    }
+
     /** Returns the order of a CANCEL or REPLACE, or NO_RECORD. A scoped entry reaches only its own session's orders. */
     final int findTargetOrder(long entry, int sessionIndex, long session, long locator) {
-        int index = findNamedOrder(entry, sessionIndex, session, locator);
+        int index = findExistingOrder(entry, sessionIndex, session, locator);
         if (!isScoped(entry) || index == NO_RECORD) {
             return index;
         }

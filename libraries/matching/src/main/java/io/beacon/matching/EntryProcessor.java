@@ -3,6 +3,7 @@ package io.beacon.matching;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import io.beacon.protocol.CommandType;
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryProcessor {
     private static final int NEW_ORDER = EntryType.NEW_ORDER.value();
     private static final int CANCEL = EntryType.CANCEL.value();
+    private static final int CONTINUATION = EntryType.CONTINUATION.value();
     private static final int MAX_ROUTINE_TYPE = EntryType.LIST_ORDERS.value();
 
     private final int pairId;
@@ -34,10 +36,14 @@ final class EntryProcessor {
     private final FundsLedger funds;
     private final Uncross uncross;
     private final FundsHandler fundsHandler;
+    private final PendingContinuations continuations;
     /** By entry type, and null for an entry that is not a command. */
     private final CommandHandler[] handlers = new CommandHandler[EntryType.CANCEL_ALL_AFTER.value() + 1];
 
     private @Nullable EntryPrefetcher prefetcher;
+
+    /** Whether the entry of the last {@link #startEntry} has exactly the continuations that it counts. */
+    private boolean continuationsValid;
 
     EntryProcessor(
             int pairId,
@@ -50,7 +56,9 @@ final class EntryProcessor {
             AccountScans scans,
             FundsLedger funds,
             Uncross uncross,
+            PendingContinuations continuations,
             OutcomeWriter outcomes) {
+        this.continuations = continuations;
         this.pairId = pairId;
         this.controls = controls;
         this.sessions = sessions;
@@ -122,8 +130,9 @@ final class EntryProcessor {
         int position = 0;
         while (position < entryCount && remainingBudget > 0 && !store.isGrowthRequested()) {
             int endPosition = position + Math.min(entryCount - position, remainingBudget);
-            int nextPosition =
-                    book.scanQueue.isEmpty() ? startRoutineCommands(firstEntry, position, endPosition) : position;
+            int nextPosition = book.scanQueue.isEmpty() && continuations.isEmpty()
+                    ? startRoutineCommands(firstEntry, position, endPosition)
+                    : position;
             if (nextPosition == position) {
                 startEntry(firstEntry + (long) nextPosition++ * Records.ENTRY_LENGTH);
             }
@@ -152,7 +161,7 @@ final class EntryProcessor {
     private int startRoutineCommands(long firstEntry, int startPosition, int endPosition) {
         for (int position = startPosition; position < endPosition; position++) {
             long entry = firstEntry + (long) position * Records.ENTRY_LENGTH;
-            int type = EntryRecord.getRawEntryType(entry);
+            long type = EntryRecord.getPlainEntryType(entry);
             int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
             if (type == 0
                     || type > MAX_ROUTINE_TYPE
@@ -168,7 +177,7 @@ final class EntryProcessor {
             long locator = prefetcher != null && prefetcher.hasLocators()
                     ? prefetcher.getLocator(position)
                     : book.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
-            if (applyCommand(type, entry, sessionIndex, session, locator) || store.isGrowthRequested()) {
+            if (applyCommand((int) type, entry, sessionIndex, session, locator) || store.isGrowthRequested()) {
                 return position + 1;
             }
         }
@@ -181,6 +190,12 @@ final class EntryProcessor {
             requireSupportedRules(entry);
         }
         outcomes.beginEntry(entry);
+        if (EntryRecord.getRawEntryType(entry) == CONTINUATION
+                && controls.getRulesVersion() >= Continuations.FIRST_RULES_VERSION) {
+            continuations.addEntry(entry);
+            return;
+        }
+        continuationsValid = continuations.finishCommand(entry);
         if (!expiry.tryHoldEntry(entry, isCommand(EntryRecord.getRawEntryType(entry)))) {
             dispatchEntry(entry);
         }
@@ -219,6 +234,11 @@ final class EntryProcessor {
         } else if (SessionTable.isDisabled(session)
                 && CommandType.needsEnabledAccount(EntryRecord.getEntryType(entry))) {
             handlers[type].rejectEntry(entry, session, OutcomeReason.ACCOUNT_DISABLED);
+        } else if (!continuationsValid && controls.getRulesVersion() >= Continuations.FIRST_RULES_VERSION) {
+            handlers[type].rejectEntry(entry, session, OutcomeReason.INVALID_CONTINUATION);
+        } else if (!continuationsValid && controls.getRulesVersion() == Continuations.FIRST_RULES_VERSION - 1) {
+            // A gateway can learn of the finalization before the owner does.
+            handlers[type].rejectEntry(entry, session, OutcomeReason.PAIR_NOT_CONFIGURED);
         } else {
             precedingReports.holdCommand(entry, sessionIndex);
         }

@@ -38,6 +38,15 @@ final class EntryRecord {
         return ENTRY_TYPES[getRawEntryType(entry)];
     }
 
+    static int getContinuationCount(long entry) {
+        return getUnsignedByte(entry + EntryDecoder.continuationCountEncodingOffset());
+    }
+
+    /** Returns the raw entryType if continuationCount is 0, and otherwise a value above 255. */
+    static long getPlainEntryType(long entry) {
+        return getLong(entry) & (0xFF | 0xFFL << (EntryDecoder.continuationCountEncodingOffset() * Byte.SIZE));
+    }
+
     static int getSide(long entry) {
         return getUnsignedByte(entry + EntryDecoder.sideEncodingOffset());
     }

@@ -168,7 +168,9 @@ final class IncomingOrder {
             executeTrade(makerIndex, maker, quantity);
         } else {
             cancelTaker(
-                    OrderTypes.hasQuoteAmount(getOrderType(taker)) ? OutcomeReason.UNFILLED : OutcomeReason.INSUFFICIENT_FUNDS);
+                    OrderTypes.hasQuoteAmount(getOrderType(taker))
+                            ? OutcomeReason.UNFILLED
+                            : OutcomeReason.INSUFFICIENT_FUNDS);
         }
     }
 
@@ -179,6 +181,7 @@ final class IncomingOrder {
         book.fillOrder(makerIndex, quantity);
         priceBand.recordTrade(getPrice(maker), quantity, outcomes.getTimestampNanos());
         OrderRecord.addFilledQuantity(taker, quantity);
+        outcomes.beginTrade(maker, taker);
         long makerFill =
                 outcomes.appendFill(maker, OutcomeReason.NONE, true, getPrice(maker), quantity, getOrderId(taker));
         long takerFill =
@@ -191,6 +194,9 @@ final class IncomingOrder {
             book.removeOrder(makerIndex);
         }
         active = getRemainingQuantity(taker) > 0;
+        if (!active) {
+            book.releaseOptionalFields(taker);
+        }
     }
 
     private void preventSelfTrade(int makerIndex, long maker) {
@@ -206,6 +212,7 @@ final class IncomingOrder {
 
     private void cancelTaker(OutcomeReason reason) {
         outcomes.appendCancelled(taker, reason, false);
+        book.releaseOptionalFields(taker);
         active = false;
     }
 }

@@ -20,7 +20,7 @@ final class ListOrdersHandler extends CommandHandler {
     @Override
     boolean applyCommandOutOfLine(long entry, int sessionIndex, long session, long locator) {
         boolean listsAll = EntryRecord.getClientOrderId(entry) == 0;
-        int index = findNamedOrder(entry, sessionIndex, session, locator);
+        int index = findExistingOrder(entry, sessionIndex, session, locator);
         OutcomeReason reason = controls.checkConfigured();
         if (reason == NONE && !listsAll && index == NO_RECORD) {
             reason = OutcomeReason.UNKNOWN_ORDER;

@@ -54,7 +54,7 @@ final class NewOrderHandler extends CommandHandler {
         }
         int index = book.allocateOrder();
         long order = book.getAddress(index);
-        OrderRecord.initializeOrder(order, entry, outcomes.getEntrySequence(), sessionIndex);
+        initializeOrder(order, entry, sessionIndex);
         book.addOrder(index, order, account, locator);
         outcomes.appendNewOrderAck(entry, session, true);
         return false;
@@ -70,10 +70,17 @@ final class NewOrderHandler extends CommandHandler {
         if (!incomingOrder.trySetLimits(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
             return rejectEntry(entry, session, OutcomeReason.PRICE_BAND);
         }
-        OrderRecord.initializeOrder(incomingOrder.getAddress(), entry, outcomes.getEntrySequence(), sessionIndex);
+        initializeOrder(incomingOrder.getAddress(), entry, sessionIndex);
         outcomes.appendNewOrderAck(entry, session, false);
         incomingOrder.start(EntryRecord.getRelatedId(entry));
         return true;
+    }
+
+    private void initializeOrder(long order, long entry, int sessionIndex) {
+        OrderRecord.initializeOrder(order, entry, outcomes.getEntrySequence(), sessionIndex);
+        if (EntryRecord.getContinuationCount(entry) != 0) {
+            book.getFieldTable().addFieldsOutOfLine(order, outcomes.commandFields);
+        }
     }
 
     private static boolean isFundedOutOfLine(FundsLedger funds, long entry, long session) {

@@ -17,6 +17,7 @@ import static io.beacon.matching.SessionTable.ACCOUNT_LAST_ORDER;
 import static io.beacon.matching.SessionTable.ACCOUNT_ORDER_COUNT;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class OrderBook extends RecordPool {
 
     /** Null while the funds check is off. */
     private @Nullable FundsLedger funds;
+
+    /** Its pages follow those of the other tables, so it is created after the book. */
+    private @Nullable OrderFieldTable fieldTable;
 
     private long orderCount;
     private long orderHashSum;
@@ -77,16 +81,30 @@ final class OrderBook extends RecordPool {
         funds = ledger;
     }
 
+    OrderFieldTable getFieldTable() {
+        return Objects.requireNonNull(fieldTable);
+    }
+
+    void setFieldTable(OrderFieldTable table) {
+        fieldTable = table;
+    }
+
     long getLevelPageBytes() {
-        return segments.getPageBytes() + treeNodes.getPageBytes();
+        return segments.getPageBytes()
+                + treeNodes.getPageBytes()
+                + getFieldTable().getSizeBytes();
     }
 
     long getUnusedLevelBytes() {
-        return Math.min(segments.getUnusedBytes(), treeNodes.getUnusedBytes());
+        return Math.min(
+                getFieldTable().getUnusedBytes(), Math.min(segments.getUnusedBytes(), treeNodes.getUnusedBytes()));
     }
 
     long getReusableRecordCount() {
-        return Math.min(getUnusedCount(), Math.min(segments.getUnusedCount(), treeNodes.getUnusedCount()));
+        long count = Math.min(getUnusedCount(), Math.min(segments.getUnusedCount(), treeNodes.getUnusedCount()));
+        return getFieldTable().getPageCount() == 0
+                ? count
+                : Math.min(count, getFieldTable().getUnusedCount());
     }
 
     long getStateHash() {
@@ -194,6 +212,25 @@ final class OrderBook extends RecordPool {
     }
 
     void removeOrder(int index, long order, long account, long locator) {
+        releaseOptionalFields(order);
+        removeRecord(index, order, account, locator);
+    }
+
+    /** Call it after the last outcome of an order that ends outside the book. */
+    void releaseOptionalFields(long order) {
+        if (OrderRecord.hasOptionalFields(order)) {
+            getFieldTable().removeFieldsOutOfLine(OrderRecord.getOrderId(order), OrderFieldTable.TYPE_MASK);
+        }
+    }
+
+    void setHasOptionalFields(int index, boolean hasFields) {
+        long order = getWritableAddress(index);
+        orderHashSum -= hashOrder(order);
+        OrderRecord.setHasOptionalFields(order, hasFields);
+        orderHashSum += hashOrder(order);
+    }
+
+    private void removeRecord(int index, long order, long account, long locator) {
         orderHashSum -= hashOrder(order);
         orderCount--;
         ordersByClientId.removeRecord(locator, index);
@@ -229,9 +266,10 @@ final class OrderBook extends RecordPool {
 
     /** Removes an order that loses its priority, and copies it to destination. */
     void extractOrder(int index, long destination) {
-        OrderRecord.copyOrder(getAddress(index), destination);
+        long order = getAddress(index);
+        OrderRecord.copyOrder(order, destination);
         hashPriorityLoss(destination);
-        removeOrder(index);
+        removeRecord(index, order, getAccount(order), locateOrder(order));
     }
 
     /** Adds to the filled quantity. The caller removes the order if nothing remains. */

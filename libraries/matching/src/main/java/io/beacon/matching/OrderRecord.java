@@ -26,7 +26,7 @@ final class OrderRecord {
     /** The bytes of side, orderType and selfTradePrevention in the first word of an entry or an outcome. */
     static final long ATTRIBUTE_BYTES_MASK = 0xFFFFFF00L;
 
-    /** From the lowest bit: orderId (48 bits), PADDING (8), side (2), orderType (3), selfTradePrevention (2). */
+    /** From the lowest bit: orderId (48 bits), PADDING (8), side (2), orderType (3), selfTradePrevention (2), and whether {@link OrderFieldTable} has a record of the order (1). */
     private static final int ID_AND_ATTRIBUTES = 56;
 
     private static final int SIDE_SHIFT = 56;
@@ -84,7 +84,16 @@ final class OrderRecord {
     }
 
     static int getSelfTradePrevention(long order) {
-        return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> SELF_TRADE_PREVENTION_SHIFT);
+        return (int) (getLong(order + ID_AND_ATTRIBUTES) >>> SELF_TRADE_PREVENTION_SHIFT) & 3;
+    }
+
+    static boolean hasOptionalFields(long order) {
+        return getLong(order + ID_AND_ATTRIBUTES) < 0;
+    }
+
+    static void setHasOptionalFields(long order, boolean hasFields) {
+        long bits = getLong(order + ID_AND_ATTRIBUTES) & Long.MAX_VALUE;
+        putLong(order + ID_AND_ATTRIBUTES, hasFields ? bits | Long.MIN_VALUE : bits);
     }
 
     /** Returns the attributes at their positions in ATTRIBUTE_BYTES_MASK. */

@@ -9,7 +9,8 @@ import java.util.function.Predicate;
  * {@link #isValid} require a valid orderType.
  */
 final class OrderTypes {
-    private static final int UNRESTRICTED = computeMask(terms -> terms.firstRulesVersion() == 1 && !terms.hasQuoteAmount());
+    private static final int UNRESTRICTED =
+            computeMask(terms -> terms.firstRulesVersion() == 1 && !terms.hasQuoteAmount());
     private static final int RESTING = computeMask(OrderTerms::canRest);
     private static final int PRICED = computeMask(OrderTerms::hasPrice);
     private static final int POST_ONLY = computeMask(OrderTerms::postOnly);

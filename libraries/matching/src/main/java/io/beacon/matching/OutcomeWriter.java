@@ -5,8 +5,11 @@ import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.Continuations;
+import io.beacon.protocol.OptionalFields;
 import io.beacon.protocol.PairBitmaps;
 import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
@@ -29,9 +32,16 @@ final class OutcomeWriter {
     private static final long RESTING =
             (long) Placement.RESTING.value() << (OutcomeEncoder.placementEncodingOffset() * Byte.SIZE);
     private static final long ACCEPTED = packType(OutcomeType.ACCEPTED, OutcomeReason.NONE);
+    private static final long CONTINUATION =
+            EntryType.CONTINUATION.value() | packType(OutcomeType.CONTROL, OutcomeReason.NONE);
 
     final TimestampBounds timestampBounds = new TimestampBounds();
+
+    /** The optional fields of the current command, if its continuationCount is not 0. */
+    final OptionalFields commandFields;
+
     private final SessionTable sessions;
+    private final OrderFieldTable orderFields;
     private @Nullable RecordQueue queue;
     /** The addresses of the records that have been claimed from the queue and not written yet. */
     private long nextOutcome;
@@ -42,8 +52,15 @@ final class OutcomeWriter {
     private int entryType;
     private long timestampNanos;
 
-    OutcomeWriter(SessionTable sessions) {
+    /** The distance bits of the two fills of the current trade. */
+    private long makerDistanceBits;
+
+    private long takerDistanceBits;
+
+    OutcomeWriter(SessionTable sessions, OrderFieldTable orderFields, OptionalFields commandFields) {
         this.sessions = sessions;
+        this.orderFields = orderFields;
+        this.commandFields = commandFields;
     }
 
     long getOutcomeSequence() {
@@ -92,20 +109,21 @@ final class OutcomeWriter {
     }
 
     long appendControl(long entry, OutcomeReason reason) {
-        return appendHead(entry, OutcomeType.CONTROL, reason);
+        return appendHead(entry, packType(OutcomeType.CONTROL, reason));
     }
 
     /** Appends ACCEPTED if reason is NONE, and REJECTED otherwise. The session of an ack must be writable. */
     long appendAck(long entry, long session, OutcomeReason reason) {
-        long outcome =
-                appendHead(entry, reason == OutcomeReason.NONE ? OutcomeType.ACCEPTED : OutcomeType.REJECTED, reason);
+        long typeBytes = packType(reason == OutcomeReason.NONE ? OutcomeType.ACCEPTED : OutcomeType.REJECTED, reason);
+        long outcome = appendHead(entry, typeBytes | repeatCommandFields(entry, session));
         setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence, timestampNanos));
         return outcome;
     }
 
     /** Appends ACCEPTED for a NEW_ORDER. */
     void appendNewOrderAck(long entry, long session, boolean resting) {
-        long outcome = appendEntryFields(entry, ACCEPTED | (resting ? RESTING : 0));
+        long outcome =
+                appendEntryFields(entry, ACCEPTED | (resting ? RESTING : 0) | repeatCommandFields(entry, session));
         putLong(outcome + OutcomeEncoder.orderIdEncodingOffset(), entrySequence);
         setRemainingQuantity(outcome, EntryRecord.getQuantity(entry));
         putLong(outcome + OutcomeEncoder.filledQuantityEncodingOffset(), 0);
@@ -114,9 +132,12 @@ final class OutcomeWriter {
 
     /** Appends ACCEPTED with the fields of order, except its clientOrderId. */
     long appendOrderAck(long entry, long session, long order, boolean resting) {
+        long distanceBits = OrderRecord.hasOptionalFields(order) || EntryRecord.getContinuationCount(entry) != 0
+                ? appendChangeContinuationsOutOfLine(entry, session, order)
+                : 0;
         long outcome = claimOutcome();
         copyRequestFields(outcome, entry);
-        setOrderFields(outcome, (getLong(entry) & NON_ORDER_BYTES_MASK) | ACCEPTED, order, resting);
+        setOrderFields(outcome, (getLong(entry) & NON_ORDER_BYTES_MASK) | ACCEPTED | distanceBits, order, resting);
         setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence, timestampNanos));
         return outcome;
     }
@@ -152,6 +173,15 @@ final class OutcomeWriter {
     }
 
     long appendReportFor(int sessionIndex, OutcomeType type, OutcomeReason reason, long order, boolean resting) {
+        long distanceBits = 0;
+        if (OrderRecord.hasOptionalFields(order)) {
+            distanceBits = computeDistanceBits(appendOrderContinuationsOutOfLine(sessionIndex, order), 1);
+        }
+        return appendOrderReport(sessionIndex, packType(type, reason) | distanceBits, order, resting);
+    }
+
+    /** typeBytes has the outcomeType, the reason and the distance bits. */
+    private long appendOrderReport(int sessionIndex, long typeBytes, long order, boolean resting) {
         long session = sessions.getWritableAddress(sessionIndex);
         reserveOutcome();
         long outcome = claimOutcome();
@@ -163,7 +193,7 @@ final class OutcomeWriter {
         setRequestSequence(outcome, 0);
         setRelatedId(outcome, 0);
         putLong(outcome + OutcomeEncoder.clientOrderIdEncodingOffset(), OrderRecord.getClientOrderId(order));
-        setOrderFields(outcome, entryType | packType(type, reason), order, resting);
+        setOrderFields(outcome, entryType | typeBytes, order, resting);
         setPreviousSessionSequence(outcome, sessions.extendChain(session, outcomeSequence, timestampNanos));
         return outcome;
     }
@@ -174,8 +204,18 @@ final class OutcomeWriter {
         return outcome;
     }
 
-    long appendFill(long order, OutcomeReason reason, boolean resting, long price, long quantity, long otherOrderId) {
-        long outcome = appendReport(OutcomeType.FILL, reason, order, resting);
+    /** Precedes the two fills of a trade. It appends the continuations of both, so that the fills stay adjacent. */
+    void beginTrade(long maker, long taker) {
+        makerDistanceBits = 0;
+        takerDistanceBits = 0;
+        if (OrderRecord.hasOptionalFields(maker) || OrderRecord.hasOptionalFields(taker)) {
+            appendTradeContinuationsOutOfLine(maker, taker);
+        }
+    }
+
+    long appendFill(long order, OutcomeReason reason, boolean isMaker, long price, long quantity, long otherOrderId) {
+        long typeBytes = packType(OutcomeType.FILL, reason) | (isMaker ? makerDistanceBits : takerDistanceBits);
+        long outcome = appendOrderReport(OrderRecord.getSessionIndex(order), typeBytes, order, isMaker);
         putLong(outcome + OutcomeEncoder.priceEncodingOffset(), price);
         putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), quantity);
         setRelatedId(outcome, otherOrderId);
@@ -251,8 +291,91 @@ final class OutcomeWriter {
         timestampBounds.readFields(fields);
     }
 
-    private long appendHead(long entry, OutcomeType type, OutcomeReason reason) {
-        long outcome = appendEntryFields(entry, packType(type, reason));
+    /** Appends the continuations of an ack that repeats its command, and returns its distance bits. */
+    private long repeatCommandFields(long entry, long session) {
+        return EntryRecord.getContinuationCount(entry) == 0
+                ? 0
+                : computeDistanceBits(appendCommandContinuationsOutOfLine(session, commandFields.getTypeMask(), 0), 1);
+    }
+
+    /** The order's own fields take the position of the same fields of the command. Returns the ack's distance bits. */
+    private long appendChangeContinuationsOutOfLine(long entry, long session, long order) {
+        long lastSequence = OrderRecord.hasOptionalFields(order) ? appendStoredContinuations(session, order) : 0;
+        int typeMask = EntryRecord.getContinuationCount(entry) == 0 ? 0 : commandFields.getTypeMask();
+        return computeDistanceBits(
+                appendCommandContinuationsOutOfLine(session, typeMask & ~OrderFieldTable.TYPE_MASK, lastSequence), 1);
+    }
+
+    private void appendTradeContinuationsOutOfLine(long maker, long taker) {
+        long makerSequence = OrderRecord.hasOptionalFields(maker)
+                ? appendOrderContinuationsOutOfLine(OrderRecord.getSessionIndex(maker), maker)
+                : 0;
+        long takerSequence = OrderRecord.hasOptionalFields(taker)
+                ? appendOrderContinuationsOutOfLine(OrderRecord.getSessionIndex(taker), taker)
+                : 0;
+        makerDistanceBits = computeDistanceBits(makerSequence, 1);
+        takerDistanceBits = computeDistanceBits(takerSequence, 2);
+    }
+
+    /** Returns the bits for the outcome at position from now, counted from 1, whose last continuation is lastSequence, or 0 without one. */
+    private long computeDistanceBits(long lastSequence, int position) {
+        return lastSequence == 0 ? 0 : (outcomeSequence + position - lastSequence) << Continuations.DISTANCE_SHIFT;
+    }
+
+    /** This and the next two methods return the sequence of the outcome's last continuation, or 0. */
+    private long appendOrderContinuationsOutOfLine(int sessionIndex, long order) {
+        return appendStoredContinuations(sessions.getAddress(sessionIndex), order);
+    }
+
+    private long appendStoredContinuations(long session, long order) {
+        long lastSequence = 0;
+        for (int mask = OrderFieldTable.TYPE_MASK; mask != 0; mask &= mask - 1) {
+            int type = OptionalFields.getFirstType(mask);
+            long words = orderFields.findWords(OrderRecord.getOrderId(order), type);
+            if (words != 0) {
+                long destination = appendContinuation(session, type, lastSequence);
+                for (int offset = 0; offset < OptionalFields.WORD_COUNT * Long.BYTES; offset += Long.BYTES) {
+                    putLong(destination + offset, getLong(words + offset));
+                }
+                lastSequence = outcomeSequence;
+            }
+        }
+        return lastSequence;
+    }
+
+    private long appendCommandContinuationsOutOfLine(long session, int typeMask, long previousSequence) {
+        long lastSequence = previousSequence;
+        for (int mask = typeMask; mask != 0; mask &= mask - 1) {
+            int type = OptionalFields.getFirstType(mask);
+            long destination = appendContinuation(session, type, lastSequence);
+            for (int wordIndex = 0; wordIndex < OptionalFields.WORD_COUNT; wordIndex++) {
+                putLong(destination + wordIndex * Long.BYTES, commandFields.getWord(type, wordIndex));
+            }
+            lastSequence = outcomeSequence;
+        }
+        return lastSequence;
+    }
+
+    /** Returns the address of its words, and reserves the next outcome. previousSequence is 0 for an outcome's first continuation. */
+    private long appendContinuation(long session, int type, long previousSequence) {
+        reserveOutcome();
+        long outcome = claimOutcome();
+        putLong(outcome, CONTINUATION | (long) type << (OptionalFields.TYPE_OFFSET * Byte.SIZE));
+        setRecipient(
+                outcome,
+                SessionTable.getGatewayId(session),
+                SessionTable.getSessionId(session),
+                SessionTable.getAccountId(session));
+        setRequestSequence(outcome, 0);
+        clearResultFields(outcome);
+        setPreviousSessionSequence(
+                outcome, previousSequence == 0 ? SessionTable.getChainEnd(session) : previousSequence);
+        reserveOutcome();
+        return outcome + OptionalFields.WORDS_OFFSET;
+    }
+
+    private long appendHead(long entry, long typeBytes) {
+        long outcome = appendEntryFields(entry, typeBytes);
         clearResultFields(outcome);
         return outcome;
     }

@@ -2,6 +2,7 @@ package io.beacon.matching;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.TradingStatus;
@@ -31,6 +32,8 @@ public final class PairState implements AutoCloseable {
     private final FundsLedger funds;
     private final Uncross uncross;
     private final SessionDeadlines deadlines;
+    private final OrderFieldTable orderFields;
+    private final PendingContinuations continuations = new PendingContinuations();
     private final EntryProcessor processor;
 
     public PairState(int pairId, PageAllocator allocator) {
@@ -40,19 +43,32 @@ public final class PairState implements AutoCloseable {
         sessions = new SessionTable(store, hashSeed);
         book = new OrderBook(store, sessions, hashSeed);
         pairSets = new SessionPairSets(store, sessions.extensions);
-        outcomeWriter = new OutcomeWriter(sessions);
-        scans = new AccountScans(controls, book, sessions, outcomeWriter);
         funds = new FundsLedger(store, controls, book, hashSeed);
         deadlines = new SessionDeadlines(store, hashSeed);
+        orderFields = new OrderFieldTable(store, hashSeed);
+        book.setFieldTable(orderFields);
+        outcomeWriter = new OutcomeWriter(sessions, orderFields, continuations.fields);
+        scans = new AccountScans(controls, book, sessions, outcomeWriter);
         uncross = new Uncross(controls, book, scans, outcomeWriter);
         processor = new EntryProcessor(
-                pairId, store, controls, sessions, pairSets, deadlines, book, scans, funds, uncross, outcomeWriter);
+                pairId,
+                store,
+                controls,
+                sessions,
+                pairSets,
+                deadlines,
+                book,
+                scans,
+                funds,
+                uncross,
+                continuations,
+                outcomeWriter);
     }
 
     /**
      * Applies the entries from getAppliedSequence() + 1 on, which are at offset, and appends their outcomes.
      *
-     * @param workBudget the most entries, orders and sessions to visit; each appends at most two outcomes
+     * @param workBudget the most entries, orders and sessions to visit; each appends at most two outcomes, or five with optional fields
      * @param outcomes a queue whose next sequence is getOutcomeSequence() + 1
      * @return the number of entries completed; the next call starts with the first incomplete entry, which resumes
      * @throws IllegalStateException at a PAIR_CONFIGURATION with an unsupported rulesVersion, which is not applied
@@ -62,7 +78,9 @@ public final class PairState implements AutoCloseable {
         outcomeWriter.attachQueue(outcomes);
         store.unfreezeEncodedPages();
         try {
-            return applyGroups(entries, offset, entryCount, workBudget);
+            // This keeps the outcomes of a call, and its duration, about the same as without optional fields.
+            int stepCount = orderFields.getEndIndex() == 0 ? workBudget : workBudget - workBudget / 2;
+            return applyGroups(entries, offset, entryCount, stepCount);
         } finally {
             outcomeWriter.detachQueue();
             // The garbage collector must not free off-heap memory while its addresses are in use.
@@ -127,6 +145,7 @@ public final class PairState implements AutoCloseable {
         hash = Hashes.appendValue(hash, controls.getStateHash());
         hash = Hashes.appendValue(hash, sessions.getStateHash() + pairSets.getStateHash() + deadlines.getStateHash());
         hash = Hashes.appendValue(hash, scans.getStateHash());
+        hash += orderFields.getStateHash() + continuations.getStateHash();
         return Hashes.appendValue(hash, book.getStateHash() + funds.getStateHash() + uncross.getStateHash());
     }
 
@@ -160,12 +179,12 @@ public final class PairState implements AutoCloseable {
         return book.getUnusedBytes();
     }
 
-    /** Returns the same for new price levels, which need a record from each of two pools. */
+    /** Returns the same for the pools that only some new orders need: the two of the price levels, and that of the optional fields. */
     public long getUnusedLevelBytes() {
         return book.getUnusedLevelBytes();
     }
 
-    /** Returns the size of the pages of those two pools. */
+    /** Returns the size of the pages of those pools. */
     public long getLevelPageBytes() {
         return book.getLevelPageBytes();
     }
@@ -305,6 +324,9 @@ public final class PairState implements AutoCloseable {
 
     /** Returns the oldest version that holds all of the state. */
     SnapshotVersion getSnapshotVersion() {
+        if (getRulesVersion() >= Continuations.FIRST_RULES_VERSION || orderFields.getEndIndex() > 0) {
+            return SnapshotVersion.VERSION_11;
+        }
         if (getRulesVersion() >= 5 || deadlines.getShiftNanos() != 0) {
             return SnapshotVersion.VERSION_10;
         }
@@ -336,6 +358,10 @@ public final class PairState implements AutoCloseable {
         if (version.isAtLeast(SnapshotVersion.VERSION_10)) {
             fields.putLong(deadlines.getShiftNanos());
         }
+        if (version.isAtLeast(SnapshotVersion.VERSION_11)) {
+            orderFields.writeFields(fields);
+            continuations.writeFields(fields);
+        }
     }
 
     void readFields(ByteBuffer fields, SnapshotVersion version) {
@@ -355,6 +381,10 @@ public final class PairState implements AutoCloseable {
         }
         if (version.isAtLeast(SnapshotVersion.VERSION_10)) {
             deadlines.shiftDeadlines(fields.getLong());
+        }
+        if (version.isAtLeast(SnapshotVersion.VERSION_11)) {
+            orderFields.readFields(fields);
+            continuations.readFields(fields);
         }
     }
 

@@ -5,11 +5,15 @@ import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.protocol.codec.OutcomeReason.NONE;
 
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.ContinuationType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 
 /** Applies REPLACE. */
 final class ReplaceHandler extends CommandHandler {
+    private static final int TEXT = ContinuationType.CLIENT_ORDER_TEXT.value();
+    private static final int NEW_TEXT = ContinuationType.NEW_CLIENT_ORDER_TEXT.value();
+
     private final IncomingOrder incomingOrder;
 
     ReplaceHandler(
@@ -55,6 +59,9 @@ final class ReplaceHandler extends CommandHandler {
             incomingOrder.start(0);
         }
         acceptChange(entry, session, order, resting);
+        if (hasNewText(entry) || OrderRecord.hasOptionalFields(order)) {
+            changeTextOutOfLine(entry, resting ? index : NO_RECORD, order);
+        }
         if (OrderRecord.getSessionIndex(order) != sessionIndex) {
             long report = outcomes.appendReport(OutcomeType.REPLACED, NONE, order, resting);
             OutcomeWriter.setRelatedId(report, EntryRecord.getClientOrderId(entry));
@@ -62,10 +69,34 @@ final class ReplaceHandler extends CommandHandler {
         return !resting;
     }
 
+    private boolean hasNewText(long entry) {
+        return EntryRecord.getContinuationCount(entry) != 0 && outcomes.commandFields.hasField(NEW_TEXT);
+    }
+
+    /** It follows the ack, which has the previous text. index is NO_RECORD for an order that has left the book. */
+    private void changeTextOutOfLine(long entry, int index, long order) {
+        if (!hasNewText(entry) && getNewClientOrderId(entry) == EntryRecord.getClientOrderId(entry)) {
+            return;
+        }
+        OrderFieldTable table = book.getFieldTable();
+        long orderId = OrderRecord.getOrderId(order);
+        table.removeFieldsOutOfLine(orderId, 1 << TEXT);
+        if (hasNewText(entry)) {
+            table.addField(orderId, TEXT, outcomes.commandFields, NEW_TEXT);
+        }
+        if (index == NO_RECORD) {
+            OrderRecord.setHasOptionalFields(order, table.hasAnyField(orderId));
+        } else {
+            book.setHasOptionalFields(index, table.hasAnyField(orderId));
+        }
+    }
+
     private OutcomeReason checkReplace(long entry, long order) {
         long newClientOrderId = getNewClientOrderId(entry);
         boolean renaming = newClientOrderId != OrderRecord.getClientOrderId(order);
-        if (newClientOrderId < 0 || (renaming && isReservedId(newClientOrderId, order))) {
+        if (newClientOrderId < 0
+                || (renaming && isReservedId(newClientOrderId, order))
+                || (hasNewText(entry) && (EntryRecord.getRelatedId(entry) == 0 || isScoped(entry)))) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
         long price = EntryRecord.getPrice(entry);

@@ -17,7 +17,10 @@ enum SnapshotVersion {
     VERSION_9(9, 15),
 
     /** Adds the sum of the clock steps of matching rules 5. */
-    VERSION_10(10, 15);
+    VERSION_10(10, 15),
+
+    /** Adds the optional fields of orders, and the pending continuations, of matching rules 6. */
+    VERSION_11(11, 17);
 
     final int number;
 

@@ -165,6 +165,7 @@ final class Uncross {
 
     private void executeTrade(int makerIndex, int takerIndex, long quantity) {
         long makerOrderId = getOrderId(book.getAddress(makerIndex));
+        outcomes.beginTrade(book.getAddress(makerIndex), book.getAddress(takerIndex));
         long makerFill = fillOrder(makerIndex, true, quantity, getOrderId(book.getAddress(takerIndex)));
         long takerFill = fillOrder(takerIndex, false, quantity, makerOrderId);
         FundsLedger funds = book.getFunds();

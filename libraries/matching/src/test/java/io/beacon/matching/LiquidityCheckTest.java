@@ -3,6 +3,7 @@ package io.beacon.matching;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.matching.EntryGenerator.Profile;
+import io.beacon.protocol.OptionalFields;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.SelfTradePrevention;
@@ -60,8 +61,11 @@ class LiquidityCheckTest {
             }
             fillableQuantity += isOwnOrder ? 0 : OrderRecord.getRemainingQuantity(order);
         }
-        AccountScans scans =
-                new AccountScans(new PairControls(), book, book.sessions, new OutcomeWriter(book.sessions));
+        AccountScans scans = new AccountScans(
+                new PairControls(),
+                book,
+                book.sessions,
+                new OutcomeWriter(book.sessions, book.getFieldTable(), new OptionalFields()));
         LiquidityCheck check = new LiquidityCheck(book, scans);
         for (long quantity = fillableQuantity; quantity >= 0 && quantity <= fillableQuantity + 1; quantity++) {
             new EntryEncoder().wrap(entry, 0).selfTradePrevention(prevention).quantity(quantity);

@@ -32,6 +32,7 @@ class ReferenceComparisonTest {
     private final Set<OutcomeReason> observedReasons = EnumSet.noneOf(OutcomeReason.class);
     private DirectBuffer journal;
     private int entryCount;
+    private long maxOutcomesPerStep = 2;
     /** By entry sequence, from a state that has another hash seed and is never sliced or restored. */
     private long[] expectedHashes;
 
@@ -125,6 +126,36 @@ class ReferenceComparisonTest {
         compareJournal(random);
     }
 
+    @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceWithContinuations(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = Profile.createRandom(random);
+        journal = new EntryGenerator(random, profile).createEntriesWithBand(3_000);
+        if (random.nextBoolean()) {
+            FundsJournals.addFundsEntries(journal, random, profile);
+        }
+        if (random.nextBoolean()) {
+            AuctionJournals.addAuctions(journal, random, profile, random.nextInt(11, 200), 250);
+        }
+        compareWithContinuations(random);
+    }
+
+    /** The table of the optional fields has several pages, and its orders have pending reports. */
+    @Property(tries = 4, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceWithContinuationsOnLargeAccounts(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = new Profile(6, random.nextInt(1, 4), 20_000, 1L << random.nextInt(12), 8_000);
+        journal = new EntryGenerator(random, profile).createEntriesWithRefills(34_000, 15_000, 2_000);
+        compareWithContinuations(random);
+        assertThat(observedReasons).contains(OutcomeReason.INVALID_CONTINUATION);
+    }
+
+    private void compareWithContinuations(SplittableRandom random) throws SnapshotException {
+        journal = ContinuationJournals.addContinuations(journal, random);
+        maxOutcomesPerStep = 5;
+        compareJournal(random);
+    }
+
     @Example
     void shouldGenerateEveryAuctionReason() throws SnapshotException {
         for (int seed = 1; seed <= 3; seed++) {
@@ -153,7 +184,9 @@ class ReferenceComparisonTest {
         }
 
         assertThat(observedTypes).isEqualTo(EnumSet.range(OutcomeType.ACCEPTED, OutcomeType.OPEN_ORDER));
-        assertThat(observedReasons).isEqualTo(EnumSet.range(OutcomeReason.NONE, OutcomeReason.ACCOUNT_DISABLED));
+        Set<OutcomeReason> expectedReasons = EnumSet.range(OutcomeReason.NONE, OutcomeReason.ACCOUNT_DISABLED);
+        expectedReasons.add(OutcomeReason.INVALID_CONTINUATION);
+        assertThat(observedReasons).isEqualTo(expectedReasons);
     }
 
     private void compareWithReference(SplittableRandom random, Profile profile, int journalLength)
@@ -221,7 +254,7 @@ class ReferenceComparisonTest {
             int sequence = previousSequence + Journals.applySlice(state, journal, batchEnd, workBudget, outcomes);
 
             assertThat(state.getAppliedSequence()).isEqualTo(sequence);
-            assertThat(outcomes.getRecordCount()).isLessThanOrEqualTo(2L * workBudget);
+            assertThat(outcomes.getRecordCount()).isLessThanOrEqualTo(maxOutcomesPerStep * workBudget);
             compareOutcomes(outcomes);
             if (state.isBetweenEntries()) {
                 assertThat(state.getStateHash()).isEqualTo(expectedHashes[sequence]);

@@ -152,13 +152,13 @@ class SnapshotTest {
         List<byte[]> extended = new ArrayList<>(chunks);
         extended.add(chunks.get(1));
         byte[] newerVersion = chunks.get(0).clone();
-        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 11);
+        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 12);
 
         assertRejected(PAIR_ID + 1, chunks, "pairId differs");
         assertRejected(PAIR_ID, swapped, "chunkIndex differs");
         assertRejected(PAIR_ID, mixed, "previousChecksum differs");
         assertRejected(PAIR_ID, extended, "complete or closed");
-        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=[8, 9, 10], actual=11");
+        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=[8, 9, 10, 11], actual=12");
     }
 
     /** The checksums cannot detect memory that was damaged before it was encoded. */

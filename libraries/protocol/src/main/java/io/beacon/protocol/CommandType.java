@@ -48,6 +48,7 @@ public enum CommandType {
                     DISABLE_SESSION,
                     ENABLE_SESSION,
                     ACCESS_REVISION,
+                    CONTINUATION,
                     SBE_UNKNOWN,
                     NULL_VAL -> null;
         };
@@ -80,6 +81,14 @@ public enum CommandType {
             case NEW_ORDER, REPLACE, GRANT_FUNDS -> true;
             case CANCEL, MASS_CANCEL, CANCEL_ALL_AFTER, LIST_ORDERS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS ->
                 false;
+        };
+    }
+
+    /** Returns whether the command's clientOrderId identifies an order. */
+    public boolean namesOrder() {
+        return switch (this) {
+            case NEW_ORDER, CANCEL, REPLACE, LIST_ORDERS -> true;
+            case MASS_CANCEL, CANCEL_ALL_AFTER, GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS -> false;
         };
     }
 

@@ -9,8 +9,8 @@ public final class Records {
     public static final int ENTRY_LENGTH = EntryDecoder.ENCODED_LENGTH;
     public static final int OUTCOME_LENGTH = OutcomeDecoder.ENCODED_LENGTH;
 
-    /** The matching rules version that an owner configures. The matcher also replays every lower version. */
-    public static final short RULES_VERSION = 5;
+    /** The newest matching rules version. The matcher also replays every lower version. */
+    public static final short RULES_VERSION = 6;
 
     /** The log that assigns login generations. It is owned, moved and recovered like a trading pair. */
     public static final int SESSION_REGISTRY_PAIR_ID = 0;

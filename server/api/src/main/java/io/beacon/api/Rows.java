@@ -1,9 +1,9 @@
 package io.beacon.api;
 
-import io.beacon.protocol.codec.OrderType;
-import io.beacon.protocol.OrderTerms;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.protocol.OrderTerms;
+import io.beacon.protocol.codec.OrderType;
 import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -65,10 +65,19 @@ final class Rows {
                             default -> "canceled";
                         })
                 .put("cancelReason", getLabel(row, "cancel_reason"))
-                .put("type", switch (terms.pricing()) { case LIMIT -> "limit"; case MARKET -> "market"; })
+                .put(
+                        "type",
+                        switch (terms.pricing()) {
+                            case LIMIT -> "limit";
+                            case MARKET -> "market";
+                        })
                 .put(
                         "timeInForce",
-                        switch (terms.timeInForce()) { case GOOD_TILL_CANCELLED -> terms.postOnly() ? "PO" : "GTC"; case IMMEDIATE_OR_CANCEL -> "IOC"; case FILL_OR_KILL -> "FOK"; })
+                        switch (terms.timeInForce()) {
+                            case GOOD_TILL_CANCELLED -> terms.postOnly() ? "PO" : "GTC";
+                            case IMMEDIATE_OR_CANCEL -> "IOC";
+                            case FILL_OR_KILL -> "FOK";
+                        })
                 .put("postOnly", terms.postOnly())
                 .put("side", getLabel(row, "side"))
                 .put("price", getDecimal(row, "price"))

@@ -8,6 +8,7 @@ import io.beacon.matching.BookReader;
 import io.beacon.matching.HistoryBounds;
 import io.beacon.matching.PairState;
 import io.beacon.matching.SessionDeadline;
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -339,6 +340,9 @@ public final class BookFollower {
                 int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
             for (int index = 0; index < outcomeCount; index++) {
                 outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
+                if (Continuations.isContinuationOutcome(outcome)) {
+                    continue;
+                }
                 applyOutcome(cancellations);
                 if (outcome.outcomeType() == OutcomeType.CONTROL) {
                     recordHistoryId(state, outcome.sequence()); // Such an entry ends its slice.
@@ -350,7 +354,8 @@ public final class BookFollower {
             int type = entry.wrap(entries, offset).entryTypeRaw();
             return type == EntryType.NEW_ORDER.value()
                     || type == EntryType.CANCEL.value()
-                    || type == EntryType.REPLACE.value();
+                    || type == EntryType.REPLACE.value()
+                    || type == EntryType.CONTINUATION.value();
         }
 
         private boolean isReplace(DirectBuffer entries, int offset) {

@@ -2,6 +2,7 @@ package io.beacon.feed;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import java.util.ArrayDeque;
@@ -161,7 +162,7 @@ final class SessionChainRead extends RecoveryRead {
             return false;
         }
         collected.addFirst(copy);
-        nextSequence = outcome.previousSessionSequence();
+        nextSequence = Continuations.getPreviousChainSequence(outcome);
         return true;
     }
 

@@ -1,6 +1,5 @@
 package io.beacon.fix;
 
-import io.beacon.protocol.OrderTerms;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.DecimalPair;
@@ -8,6 +7,7 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.Fees;
+import io.beacon.protocol.OrderTerms;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -259,9 +259,7 @@ final class ReportEncoder implements TradingState.Listener {
             setIfPresent(
                     report,
                     Price.FIELD,
-                    OrderTerms.isUnpriced(request.orderType)
-                            ? ""
-                            : pair.tick().formatCount(request.price));
+                    OrderTerms.isUnpriced(request.orderType) ? "" : pair.tick().formatCount(request.price));
         } else {
             // A value that is no FIX decimal would make the client reject the report.
             setIfPresent(
@@ -333,11 +331,15 @@ final class ReportEncoder implements TradingState.Listener {
         report.setString(Symbol.FIELD, pair.getSymbol());
         report.setChar(Side.FIELD, order.side == io.beacon.protocol.codec.Side.BUY ? Side.BUY : Side.SELL);
         OrderTerms terms = OrderTerms.getTerms(order.orderType);
-        report.setChar(OrdType.FIELD, switch (terms.pricing()) {
+        report.setChar(
+                OrdType.FIELD,
+                switch (terms.pricing()) {
                     case LIMIT -> OrdType.LIMIT;
                     case MARKET -> OrdType.MARKET;
                 });
-        report.setChar(TimeInForce.FIELD, switch (terms.timeInForce()) {
+        report.setChar(
+                TimeInForce.FIELD,
+                switch (terms.timeInForce()) {
                     case GOOD_TILL_CANCELLED -> TimeInForce.GOOD_TILL_CANCEL;
                     case IMMEDIATE_OR_CANCEL -> TimeInForce.IMMEDIATE_OR_CANCEL;
                     case FILL_OR_KILL -> TimeInForce.FILL_OR_KILL;

@@ -1,12 +1,12 @@
 package io.beacon.fix;
 
-import io.beacon.protocol.OrderTerms;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.protocol.OrderTerms;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeReason;

@@ -1,6 +1,5 @@
 package io.beacon.fix;
 
-import io.beacon.protocol.OrderTerms;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
+import io.beacon.protocol.OrderTerms;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;

@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.beacon.protocol.ClientOrderTexts;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
@@ -27,6 +28,7 @@ import io.beacon.protocol.codec.StandbyDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.AsciiSequenceView;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,7 @@ final class BinaryDecoder {
     private final FundsCommandDecoder fundsCommand = new FundsCommandDecoder();
     private final LoginDecoder login = new LoginDecoder();
     private final CommandFields fields = new CommandFields();
+    private final AsciiSequenceView text = new AsciiSequenceView();
 
     void decodeFrame(DirectBuffer buffer, int offset, int length, Listener listener) throws MalformedFrameException {
         requireBytes("header", Messages.HEADER_LENGTH, length);
@@ -91,13 +94,14 @@ final class BinaryDecoder {
         }
         requireBytes("block", header.blockLength(), length - Messages.HEADER_LENGTH);
         switch (header.templateId()) {
-            case NewOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeNewOrder());
-            case CancelOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeCancelOrder());
-            case ReplaceOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeReplaceOrder());
+            case NewOrderDecoder.TEMPLATE_ID -> listener.onCommand(addTexts(decodeNewOrder(), offset + length));
+            case CancelOrderDecoder.TEMPLATE_ID -> listener.onCommand(addTexts(decodeCancelOrder(), offset + length));
+            case ReplaceOrderDecoder.TEMPLATE_ID -> listener.onCommand(addTexts(decodeReplaceOrder(), offset + length));
             case MassCancelDecoder.TEMPLATE_ID -> listener.onCommand(decodeMassCancel());
             case CancelAllAfterDecoder.TEMPLATE_ID -> listener.onCommand(decodeCancelAllAfter());
-            case ListOrdersDecoder.TEMPLATE_ID -> listener.onCommand(decodeListOrders());
-            case QuoteMarketOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeQuoteMarketOrder());
+            case ListOrdersDecoder.TEMPLATE_ID -> listener.onCommand(addTexts(decodeListOrders(), offset + length));
+            case QuoteMarketOrderDecoder.TEMPLATE_ID ->
+                listener.onCommand(addTexts(decodeQuoteMarketOrder(), offset + length));
             case FundsCommandDecoder.TEMPLATE_ID -> listener.onCommand(decodeFundsCommand());
             case LoginDecoder.TEMPLATE_ID -> decodeLogin(buffer, offset + length, listener);
             case HeartbeatDecoder.TEMPLATE_ID -> listener.onHeartbeat();
@@ -118,6 +122,35 @@ final class BinaryDecoder {
             case ListPairsDecoder.TEMPLATE_ID -> listener.onListPairs();
             default -> throw new MalformedFrameException("unexpected templateId=" + header.templateId());
         }
+    }
+
+    /** The texts follow the block of the current frame, which ends at endOffset. Each replaces an identifier of NO_ID. */
+    private CommandFields addTexts(CommandFields command, int endOffset) throws MalformedFrameException {
+        int offset = header.offset() + Messages.HEADER_LENGTH + header.blockLength();
+        boolean hasText = command.clientOrderId == ClientOrderTexts.NO_ID;
+        boolean hasNewText = command.entryType == EntryType.REPLACE && command.relatedId == ClientOrderTexts.NO_ID;
+        if (offset == endOffset || !(hasText || hasNewText)) {
+            return command;
+        }
+        offset = wrapText(offset, endOffset);
+        if (hasText) {
+            command.setClientOrderText(text);
+        }
+        if (hasNewText && offset < endOffset) {
+            wrapText(offset, endOffset);
+            command.setNewClientOrderText(text);
+        }
+        return command;
+    }
+
+    /** Points text at the string at offset, and returns the offset after it. */
+    private int wrapText(int offset, int endOffset) throws MalformedFrameException {
+        int startOffset = offset + NewOrderDecoder.clientOrderTextHeaderLength();
+        requireBytes("clientOrderText length", startOffset - offset, endOffset - offset);
+        long byteCount = Integer.toUnsignedLong(header.buffer().getInt(offset, LITTLE_ENDIAN));
+        requireBytes("clientOrderText", byteCount, endOffset - startOffset);
+        text.wrap(header.buffer(), startOffset, (int) byteCount);
+        return startOffset + (int) byteCount;
     }
 
     private CommandFields decodeNewOrder() throws MalformedFrameException {

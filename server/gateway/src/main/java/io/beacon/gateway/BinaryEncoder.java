@@ -5,9 +5,12 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.OpenedAuctions;
 import io.beacon.cluster.PairListMessage;
+import io.beacon.protocol.ClientOrderTexts;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.OptionalFields;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.ContinuationType;
 import io.beacon.protocol.codec.DisconnectEncoder;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
@@ -32,6 +35,8 @@ final class BinaryEncoder {
     private final MessageBuffer reportMessage = new MessageBuffer();
     private final PairListMessage pairList;
     private final ExecutionReportEncoder report = reportMessage.beginMessage(new ExecutionReportEncoder());
+    private final ExecutionReportEncoder extendedReport = new ExecutionReportEncoder();
+    private final byte[] textBytes = new byte[ClientOrderTexts.MAX_LENGTH];
     private final RefusalEncoder refusal = new RefusalEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
 
@@ -52,6 +57,26 @@ final class BinaryEncoder {
     void sendReport(Connection connection, int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
         report.pairId(pairId).partitionId(partitionId).epoch(epoch);
         connection.send(reportMessage.getBuffer(), REPORT_PREFIX_LENGTH, outcome, offset, OUTCOME_LENGTH);
+    }
+
+    void sendReport(
+            Connection connection,
+            int pairId,
+            int partitionId,
+            long epoch,
+            DirectBuffer outcome,
+            int offset,
+            OptionalFields fields) {
+        message.beginMessage(extendedReport)
+                .pairId(pairId)
+                .partitionId(partitionId)
+                .epoch(epoch);
+        extendedReport.buffer().putBytes(REPORT_PREFIX_LENGTH, outcome, offset, OUTCOME_LENGTH);
+        extendedReport.putClientOrderText(
+                textBytes, 0, ClientOrderTexts.decodeText(fields, ContinuationType.CLIENT_ORDER_TEXT, textBytes));
+        extendedReport.putNewClientOrderText(
+                textBytes, 0, ClientOrderTexts.decodeText(fields, ContinuationType.NEW_CLIENT_ORDER_TEXT, textBytes));
+        sendMessage(connection);
     }
 
     void sendRefusal(Connection connection, long requestSequence, RefusalReason reason, boolean retryable) {

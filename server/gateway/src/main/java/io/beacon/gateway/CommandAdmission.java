@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.Feature;
 import io.beacon.protocol.CommandType;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.routing.OwnerConfirmations;
@@ -21,7 +22,8 @@ final class CommandAdmission {
         boolean refusable = type.isRefusable();
         if (sessionPair == null) {
             refuseUnknownPair(session, command);
-        } else if (!fields.isPermitted(session.getAccountId(), session.hasTransferKey())) {
+        } else if (!fields.isPermitted(session.getAccountId(), session.hasTransferKey())
+                || (!fields.optionalFields.isEmpty() && !router.isEnabled(Feature.MATCHING_RULES_6))) {
             session.refuseCommand(command, RefusalReason.NOT_PERMITTED);
         } else if (session.isAccountDisabled() && !type.isPermittedWhileDisabled()) {
             refuseDisabledAccount(session, command);

@@ -1,7 +1,10 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.ClientOrderTexts;
 import io.beacon.protocol.CommandType;
+import io.beacon.protocol.OptionalFields;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.ContinuationType;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import java.util.Objects;
@@ -25,6 +28,8 @@ public final class CommandFields {
     public long quantity;
     public long relatedId;
 
+    final OptionalFields optionalFields = new OptionalFields();
+
     /** See {@link Session#computeOrderDeadlineNanos}. */
     public long deadlineNanos;
 
@@ -40,8 +45,19 @@ public final class CommandFields {
         price = 0;
         quantity = 0;
         relatedId = 0;
+        optionalFields.clear();
         deadlineNanos = Long.MAX_VALUE;
         return this;
+    }
+
+    /** Sets clientOrderId to an identifier that may be text. The matcher rejects the command if text is invalid. */
+    public void setClientOrderText(CharSequence text) {
+        clientOrderId = ClientOrderTexts.encodeText(text, ContinuationType.CLIENT_ORDER_TEXT, optionalFields);
+    }
+
+    /** Does the same for the new identifier of a REPLACE. */
+    public void setNewClientOrderText(CharSequence text) {
+        relatedId = ClientOrderTexts.encodeText(text, ContinuationType.NEW_CLIENT_ORDER_TEXT, optionalFields);
     }
 
     /** Throws NullPointerException if entryType is not that of a client's command. */
@@ -67,6 +83,7 @@ public final class CommandFields {
         encoder.wrap(entry, 0)
                 .entryType(entryType)
                 .cancelOnDisconnect(session.hasCancelOnDisconnect() ? BooleanType.TRUE : BooleanType.FALSE)
+                .continuationCount((short) Integer.bitCount(optionalFields.getTypeMask()))
                 .gatewayId(gatewayId)
                 .sessionId(session.getSessionId())
                 .accountId(session.getAccountId())

@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.OutcomeCodec;
@@ -156,7 +157,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
         for (; outcomeOffset < endOffset && outcomes.getSlotCount() < maxSlotCount; outcomeOffset += OUTCOME_LENGTH) {
             outcome.wrap(payload.getOutcomes(), outcomeOffset);
             // A refusal rests on the absence of an ack, so the chain links are checked instead of the batch's cursors.
-            if (outcome.sequence() > cursor && outcome.previousSessionSequence() <= cursor) {
+            if (outcome.sequence() > cursor && Continuations.getPreviousChainSequence(outcome) <= cursor) {
                 cursorError = findCursorError();
                 if (cursorError != null) {
                     progressListener.run();
@@ -193,7 +194,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
     }
 
     private @Nullable String findCursorError() {
-        if (cursor == 0
+        if (outcome.previousSessionSequence() == 0
+                && !Continuations.isContinuationOutcome(outcome)
                 && range.minFirstRequestSequence() > 0
                 && getAckedRequestSequence() < range.minFirstRequestSequence()) {
             return "cursors omits a pair on which the session has earlier outcomes; send its cursor, or 0 to replay them all: pairId="
@@ -209,7 +211,11 @@ final class MissedOutcomes implements FeedLinks.Reader {
         if (cursor < range.cursor()) {
             return outcome.sequence() != range.cursor() || outcome.timestampNanos() != range.cursorTimestampNanos();
         }
-        return range.exactCursor() && outcome.previousSessionSequence() < cursor;
+        // The client's own cursor is never that of a continuation.
+        long previousSequence = cursor == range.cursor()
+                ? outcome.previousSessionSequence()
+                : Continuations.getPreviousChainSequence(outcome);
+        return range.exactCursor() && previousSequence < cursor;
     }
 
     private void storeOutcome(OutcomeBatchDecoder batch) {

@@ -103,7 +103,7 @@ final class ResumeReplay {
                     nextRequestSequence++;
                 }
             }
-            transport.sendReport(outcome.pairId, outcome.partitionId, outcome.epoch, outcome.record, 0);
+            session.getReports().sendReport(outcome.pairId, outcome.partitionId, outcome.epoch, outcome.record, 0);
             chain.removeOutcome();
             messageBudget--;
         }

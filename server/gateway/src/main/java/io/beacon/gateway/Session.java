@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -49,6 +50,7 @@ public final class Session {
     private final EveryPairTasks everyPairTasks;
     private final SessionPairs pairs;
 
+    private final ReportAssembler reports = new ReportAssembler(this::getTransport);
     private SessionTransport transport;
     private State state = State.AWAITING_LOGIN;
     private @Nullable SessionLogin login;
@@ -68,12 +70,16 @@ public final class Session {
         this.registryPosition = registryPosition;
         this.transport = transport;
         resources = manager.getResources();
-        reorderBuffer = new ReorderBuffer(resources.slotPool(), transport, resources.traffic());
+        reorderBuffer = new ReorderBuffer(resources.slotPool(), transport, reports, resources.traffic());
         rateLimiter = new RateLimiter(
                 resources.settings().maxOrdersPerSecond(), resources.clock().getNanos());
         monitor = new SessionMonitor(manager, this);
         everyPairTasks = new EveryPairTasks(manager, this);
         pairs = new SessionPairs(manager, this);
+    }
+
+    ReportAssembler getReports() {
+        return reports;
     }
 
     SessionTransport getTransport() {
@@ -451,7 +457,9 @@ public final class Session {
 
     void onOrderReport(int pairId, int partitionId, long epoch, OutcomeDecoder report) {
         SessionPair sessionPair = pairs.findPair(pairId);
-        if (sessionPair == null || !sessionPair.attached) {
+        // The continuations of the first ack precede it.
+        if (sessionPair == null
+                || !(sessionPair.attached || (login == null && Continuations.isContinuationOutcome(report)))) {
             return;
         }
         if (report.outcomeType() == OutcomeType.OPEN_ORDER) {

@@ -340,7 +340,7 @@ final class SessionLogin {
         SessionTransport transport = session.getTransport();
         transport.sendLoginAccepted(session, unnamedCursors);
         for (Slot report = deferredReports.peekFirst(); report != null; report = report.next) {
-            transport.sendReport(report.pairId, report.partitionId, report.epoch, report.record, 0);
+            session.getReports().sendReport(report.pairId, report.partitionId, report.epoch, report.record, 0);
         }
         close();
         session.activate();

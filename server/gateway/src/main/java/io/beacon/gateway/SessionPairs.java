@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.OptionalFields;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -195,6 +196,13 @@ final class SessionPairs {
         slot.arrivalNanos = resources.clock().getNanos();
         slot.requestSequence = fields.requestSequence;
         fields.encodeEntry(slot.record, resources.gatewayId(), session);
+        for (int mask = fields.optionalFields.getTypeMask(); mask != 0; mask &= mask - 1) {
+            Slot continuation = resources.slotPool().acquireSlot();
+            fields.optionalFields.writeContinuation(
+                    OptionalFields.getFirstType(mask), slot.record, continuation.record);
+            continuation.continuation = slot.continuation;
+            slot.continuation = continuation;
+        }
         return slot;
     }
 }

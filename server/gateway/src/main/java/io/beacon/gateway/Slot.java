@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.protocol.Records;
@@ -8,6 +9,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +61,27 @@ final class Slot {
     @Nullable
     Slot nextSubmitted;
 
+    /** The next slot that holds a CONTINUATION entry of this command. It is released with this one. */
+    @Nullable
+    Slot continuation;
+
     Slot(int poolIndex) {
         this.poolIndex = poolIndex;
+    }
+
+    /** Includes this slot. */
+    int countSlots() {
+        return continuation == null ? 1 : 1 + continuation.countSlots();
+    }
+
+    /** Writes the command's entries in journal order from firstIndex on, and returns the index after them. */
+    int copyEntries(MutableDirectBuffer entries, int firstIndex) {
+        int index = firstIndex;
+        for (Slot slot = continuation; slot != null; slot = slot.continuation) {
+            entries.putBytes(index++ * ENTRY_LENGTH, slot.record, 0, ENTRY_LENGTH);
+        }
+        entries.putBytes(index * ENTRY_LENGTH, record, 0, ENTRY_LENGTH);
+        return index + 1;
     }
 
     SessionPair getSessionPair() {

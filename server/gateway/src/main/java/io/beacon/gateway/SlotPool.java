@@ -11,6 +11,10 @@ final class SlotPool {
     }
 
     void releaseSlot(Slot slot) {
+        if (slot.continuation != null) {
+            releaseSlot(slot.continuation);
+            slot.continuation = null;
+        }
         slot.sessionPair = null;
         slot.next = null;
         slot.nextSubmitted = null;

@@ -1,9 +1,10 @@
 package io.beacon.websocket;
 
-import io.beacon.protocol.OrderTerms;
 import io.beacon.cluster.DecimalPair;
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Fees;
+import io.beacon.protocol.OrderTerms;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
@@ -52,7 +53,7 @@ public final class ReportEncoder {
         } else {
             writeOrderFields(pair, type, ack);
         }
-        if (outcome.cancelOnDisconnectRaw() != 0) {
+        if (Continuations.hasCancelOnDisconnect(outcome)) {
             output.writeBoolean(Field.CANCEL_ON_DISCONNECT, true);
         }
         return output.writeInteger(Field.SEQUENCE, outcome.sequence())

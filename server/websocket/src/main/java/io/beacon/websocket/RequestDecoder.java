@@ -1,6 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.protocol.OrderTerms;
 import static io.beacon.websocketprotocol.Field.API_KEY;
 import static io.beacon.websocketprotocol.Field.CANCEL_ON_DISCONNECT;
 import static io.beacon.websocketprotocol.Field.CLIENT_ORDER_ID;
@@ -24,6 +23,7 @@ import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
 import io.beacon.protocol.Cursors;
+import io.beacon.protocol.OrderTerms;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;

@@ -1,9 +1,9 @@
 package io.beacon.cli;
 
-import io.beacon.protocol.OrderTerms;
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
+import io.beacon.protocol.OrderTerms;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;

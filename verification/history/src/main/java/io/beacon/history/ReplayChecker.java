@@ -1,6 +1,9 @@
 package io.beacon.history;
 
+import io.beacon.protocol.Continuations;
+import io.beacon.protocol.OptionalFields;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
@@ -11,6 +14,8 @@ import io.beacon.reference.OutcomeListener;
 import io.beacon.reference.Outcomes;
 import io.beacon.reference.ReferenceMatcher;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -91,14 +96,17 @@ final class ReplayChecker implements OutcomeListener {
                             + Outcomes.getFields(head.buffer(), head.offset()));
             return;
         }
-        if (OutcomeTraits.isOrderReport(head)) {
+        if (OutcomeTraits.isOrderReport(head) || Continuations.isContinuationOutcome(head)) {
             UnsafeBuffer copy = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
             copy.putBytes(0, head.buffer(), head.offset(), Records.OUTCOME_LENGTH);
             precedingReports.add(new OutcomeDecoder().wrap(copy, 0));
             advanceStream();
             return;
         }
-        findings.addCount(Counter.DUPLICATE_ENTRIES, head.entrySequence() - entrySequence - 1);
+        List<OutcomeDecoder> continuations = listContinuations(head);
+        findings.addCount(
+                Counter.DUPLICATE_ENTRIES,
+                Math.max(0, head.entrySequence() - entrySequence - 1 - continuations.size()));
         entrySequence = head.entrySequence();
         // Of the bytes and order fields that a head outcome adds to its entry, only side affects how it is applied.
         entry.putBytes(0, head.buffer(), head.offset(), Records.ENTRY_LENGTH);
@@ -117,6 +125,7 @@ final class ReplayChecker implements OutcomeListener {
             // effect.
             entry.putLong(OutcomeEncoder.requestSequenceEncodingOffset(), 0);
         }
+        replayContinuations(head, continuations);
         long headSequence = head.sequence();
         matcher.applyEntry(entrySequence, entry, 0, this);
         if (matcher.getOutcomeSequence() < headSequence) {
@@ -124,6 +133,46 @@ final class ReplayChecker implements OutcomeListener {
                     head,
                     "expected no outcome, because the entry is a duplicate; actual="
                             + Outcomes.getFields(head.buffer(), head.offset()));
+        }
+    }
+
+    /** Returns those of the preceding outcomes that extend head. */
+    private List<OutcomeDecoder> listContinuations(OutcomeDecoder head) {
+        if (precedingReports.isEmpty()) {
+            return List.of();
+        }
+        List<OutcomeDecoder> continuations = new ArrayList<>();
+        long sequence = OutcomeTraits.isAck(head) ? Continuations.getPreviousChainSequence(head) : 0;
+        for (Iterator<OutcomeDecoder> iterator = precedingReports.descendingIterator(); iterator.hasNext(); ) {
+            OutcomeDecoder outcome = iterator.next();
+            if (outcome.sequence() == sequence && Continuations.isContinuationOutcome(outcome)) {
+                continuations.add(outcome);
+                sequence = outcome.previousSessionSequence();
+            }
+        }
+        return continuations;
+    }
+
+    /**
+     * Applies them as the entries before the command. The text of a changed order has the same effect as none. No replay yields
+     * INVALID_CONTINUATION, so a command that was split from its continuations is a mismatch.
+     */
+    private void replayContinuations(OutcomeDecoder head, List<OutcomeDecoder> continuations) {
+        // Matching rules 5 reject a command with continuations in this way, and without repeating them.
+        int count = head.reason() == OutcomeReason.PAIR_NOT_CONFIGURED ? 1 : continuations.size();
+        entry.putByte(EntryEncoder.continuationCountEncodingOffset(), (byte) count);
+        if (OutcomeTraits.isAck(head)) {
+            int flagOffset = EntryEncoder.cancelOnDisconnectEncodingOffset();
+            entry.putByte(flagOffset, (byte) (entry.getByte(flagOffset) & 1));
+        }
+        for (OutcomeDecoder continuation : continuations) {
+            OptionalFields fields = new OptionalFields();
+            fields.readContinuation(continuation.buffer(), continuation.offset());
+            if (!fields.isEmpty()) {
+                UnsafeBuffer record = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+                fields.writeContinuation(OptionalFields.getFirstType(fields.getTypeMask()), entry, record);
+                matcher.applyEntry(entrySequence, record, 0, this);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.beacon.reference;
 
+import io.beacon.protocol.codec.ContinuationType;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandProcessor {
     private final EntryDecoder entry;
+    private final CommandContinuations continuations;
     private final OrderBook book;
     private final Allowances allowances;
     private final FundsCommands funds;
@@ -36,12 +38,14 @@ final class CommandProcessor {
 
     CommandProcessor(
             EntryDecoder entry,
+            CommandContinuations continuations,
             OrderBook book,
             Allowances allowances,
             FundsCommands funds,
             AccountScans scans,
             OutcomePublisher publisher) {
         this.entry = entry;
+        this.continuations = continuations;
         this.book = book;
         this.allowances = allowances;
         this.funds = funds;
@@ -125,7 +129,7 @@ final class CommandProcessor {
         }
         OutcomeReason reason = tryCommand(entrySequence, session);
         if (reason != OutcomeReason.NONE) {
-            publisher.beginHead(OutcomeType.REJECTED).reason(reason);
+            publisher.beginAck(OutcomeType.REJECTED, session, continuations).reason(reason);
             publisher.publishInChain(session);
         }
     }
@@ -245,6 +249,7 @@ final class CommandProcessor {
     private OutcomeReason tryNewOrder(long orderId, Session session, PairLimits pairLimits) {
         Order order = new Order(orderId, session, entry.side(), entry.orderType(), entry.selfTradePrevention());
         order.clientOrderId = entry.clientOrderId();
+        order.text = continuations.getText();
         order.price = entry.price();
         order.quantity = entry.quantity();
         order.remainingQuoteAmount = entry.relatedId();
@@ -252,6 +257,7 @@ final class CommandProcessor {
         OutcomeReason reason = checkNewOrder(order, pairLimits);
         if (reason == OutcomeReason.NONE) {
             Placement placement = getAckPlacement(order);
+            publisher.publishContinuation(session, ContinuationType.CLIENT_ORDER_TEXT, order.text);
             publisher.beginOrderAck(order, placement);
             publisher.publishInChain(session);
             executor.executeOrder(order, placement, rules.quantityIncrement());
@@ -331,8 +337,17 @@ final class CommandProcessor {
                 rulesVersion < 3 || (!quote.isCancelled() && quote.session.accountId != order.session.accountId));
     }
 
-    private @Nullable Order findNamedOrder(Session session) {
+    private @Nullable Order findOrderWithText(Session session) {
         Order order = book.findOrder(session.accountId, entry.clientOrderId());
+        return order == null
+                        || continuations.getText() == null
+                        || continuations.getText().equals(order.text)
+                ? order
+                : null;
+    }
+
+    private @Nullable Order findNamedOrder(Session session) {
+        Order order = findOrderWithText(session);
         if (order == null || !isScoped()) {
             return order;
         }
@@ -354,6 +369,7 @@ final class CommandProcessor {
             return OutcomeReason.UNKNOWN_ORDER;
         }
         book.removeOrder(order);
+        publisher.publishContinuation(session, ContinuationType.CLIENT_ORDER_TEXT, order.text);
         publisher.beginOrderAck(order, Placement.RESTING).remainingQuantity(0).relatedId(getUnscopedRelatedId());
         publisher.publishInChain(session);
         if (order.session != session) {
@@ -373,6 +389,11 @@ final class CommandProcessor {
             return reason;
         }
         boolean keepsPriority = entry.price() == order.price && entry.quantity() <= order.quantity;
+        publisher.publishContinuation(session, ContinuationType.CLIENT_ORDER_TEXT, order.text);
+        publisher.publishContinuation(session, ContinuationType.NEW_CLIENT_ORDER_TEXT, continuations.getNewText());
+        if (continuations.getNewText() != null || newClientOrderId != order.clientOrderId) {
+            order.text = continuations.getNewText();
+        }
         book.changeClientOrderId(order, newClientOrderId);
         if (!keepsPriority) {
             book.removeOrder(order);
@@ -402,7 +423,8 @@ final class CommandProcessor {
         boolean entersFixRange = rulesVersion >= 3
                 && newClientOrderId != order.clientOrderId
                 && newClientOrderId >>> Integer.SIZE == ((1 << 30) | order.session.sessionId);
-        if (newClientOrderId < 0 || entersFixRange) {
+        boolean hasTextWithoutNumber = continuations.getNewText() != null && getUnscopedRelatedId() == 0;
+        if (newClientOrderId < 0 || entersFixRange || hasTextWithoutNumber) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
         OutcomeReason reason = checkAmounts(order, pairLimits);
@@ -439,16 +461,18 @@ final class CommandProcessor {
             if (scans.isScanning(session.accountId)) {
                 return OutcomeReason.REPORTS_PENDING;
             }
-            publisher.beginHead(OutcomeType.ACCEPTED).remainingQuantity(book.getAccountOrderCount(session.accountId));
+            publisher
+                    .beginAck(OutcomeType.ACCEPTED, session, continuations)
+                    .remainingQuantity(book.getAccountOrderCount(session.accountId));
             publisher.publishInChain(session);
             scans.listOrders(session);
             return OutcomeReason.NONE;
         }
-        Order order = book.findOrder(session.accountId, entry.clientOrderId());
+        Order order = findOrderWithText(session);
         if (order == null) {
             return OutcomeReason.UNKNOWN_ORDER;
         }
-        publisher.beginHead(OutcomeType.ACCEPTED).remainingQuantity(1);
+        publisher.beginAck(OutcomeType.ACCEPTED, session, continuations).remainingQuantity(1);
         publisher.publishInChain(session);
         publisher.beginReport(OutcomeType.OPEN_ORDER, order, session, Placement.RESTING);
         publisher.publishInChain(session);

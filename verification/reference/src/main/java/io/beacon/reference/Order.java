@@ -15,6 +15,7 @@ final class Order {
     final OrderType orderType;
     final SelfTradePrevention selfTradePrevention;
     long clientOrderId;
+    CommandContinuations.@Nullable Words text;
     long price;
     long quantity;
     long filledQuantity;

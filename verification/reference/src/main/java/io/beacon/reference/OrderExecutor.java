@@ -1,5 +1,6 @@
 package io.beacon.reference;
 
+import io.beacon.protocol.codec.ContinuationType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
@@ -112,6 +113,8 @@ final class OrderExecutor {
         maker.filledQuantity += quantity;
         taker.filledQuantity += quantity;
         Allowances.Fees fees = allowances.settleTrade(maker, taker, price, quantity, scans.getRulesVersion() >= 5);
+        publisher.publishContinuation(maker.session, ContinuationType.CLIENT_ORDER_TEXT, maker.text);
+        publisher.publishContinuation(taker.session, ContinuationType.CLIENT_ORDER_TEXT, taker.text);
         finishFill(maker, true, taker, price, quantity, fees.makerFee(), reason);
         finishFill(taker, false, maker, price, quantity, fees.takerFee(), reason);
     }

@@ -2,13 +2,17 @@ package io.beacon.reference;
 
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.ContinuationEncoder;
+import io.beacon.protocol.codec.ContinuationType;
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes and numbers the outcomes of the current entry. A begin method starts one, and a publish method ends it. */
 final class OutcomePublisher {
@@ -39,6 +43,36 @@ final class OutcomePublisher {
         return outcome.outcomeType(outcomeType).reason(OutcomeReason.NONE).placement(Placement.NONE);
     }
 
+    /** Begins an ACCEPTED or REJECTED head outcome that repeats the continuations of its command. */
+    OutcomeEncoder beginAck(OutcomeType outcomeType, Session session, CommandContinuations continuations) {
+        publishContinuation(session, ContinuationType.CLIENT_ORDER_TEXT, continuations.getText());
+        publishContinuation(session, ContinuationType.NEW_CLIENT_ORDER_TEXT, continuations.getNewText());
+        return beginHead(outcomeType);
+    }
+
+    /** Has no effect if words is null. */
+    void publishContinuation(Session recipient, ContinuationType type, CommandContinuations.@Nullable Words words) {
+        if (words == null) {
+            return;
+        }
+        beginOutcome();
+        new ContinuationEncoder()
+                .wrap(buffer, 0)
+                .entryType(EntryType.CONTINUATION)
+                .continuationType(type)
+                .putWords(words.first(), words.second(), words.third(), words.fourth());
+        outcome.outcomeType(OutcomeType.CONTROL)
+                .gatewayId(recipient.gatewayId)
+                .sessionId(recipient.sessionId)
+                .accountId(recipient.accountId)
+                .previousSessionSequence(
+                        recipient.continuationSequence == 0
+                                ? recipient.chainEndSequence
+                                : recipient.continuationSequence);
+        publishOutsideChain();
+        recipient.continuationSequence = outcomeSequence;
+    }
+
     /** Begins an ACCEPTED head outcome with the order fields. */
     OutcomeEncoder beginOrderAck(Order order, Placement placement) {
         beginHead(OutcomeType.ACCEPTED);
@@ -46,6 +80,9 @@ final class OutcomePublisher {
     }
 
     OutcomeEncoder beginReport(OutcomeType outcomeType, Order order, Session recipient, Placement placement) {
+        if (outcomeType != OutcomeType.FILL) {
+            publishContinuation(recipient, ContinuationType.CLIENT_ORDER_TEXT, order.text);
+        }
         beginOutcome();
         return setOrderFields(order)
                 .outcomeType(outcomeType)
@@ -99,6 +136,11 @@ final class OutcomePublisher {
 
     void publishInChain(Session session) {
         outcome.previousSessionSequence(session.chainEndSequence);
+        if (session.continuationSequence != 0) {
+            long distance = outcomeSequence + 1 - session.continuationSequence;
+            bytes[OutcomeEncoder.cancelOnDisconnectEncodingOffset()] |= (byte) (2 * distance);
+            session.continuationSequence = 0;
+        }
         publishOutsideChain();
         session.chainEndSequence = outcomeSequence;
         session.chainEndTimestampNanos = entry.timestampNanos();

@@ -24,12 +24,14 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class ReferenceMatcher {
     private final EntryDecoder entry = new EntryDecoder();
+    private final CommandContinuations continuations = new CommandContinuations(entry);
     private final Allowances allowances = new Allowances();
     private final OrderBook book = new OrderBook(allowances);
     private final OutcomePublisher publisher = new OutcomePublisher(entry);
     private final AccountScans scans = new AccountScans(book, publisher);
     private final FundsCommands funds = new FundsCommands(entry, allowances, scans, publisher);
-    private final CommandProcessor commands = new CommandProcessor(entry, book, allowances, funds, scans, publisher);
+    private final CommandProcessor commands =
+            new CommandProcessor(entry, continuations, book, allowances, funds, scans, publisher);
     private final Auction auction = new Auction(book, allowances, funds, scans, commands, publisher);
     private final SessionRegistry registry = new SessionRegistry(entry, publisher);
     private final Int2ObjectHashMap<Session> sessionsById = new Int2ObjectHashMap<>();
@@ -44,7 +46,7 @@ public final class ReferenceMatcher {
     private int rulesVersion;
     private int rulesRevision;
 
-    /** Applies the entry at offset and returns its outcomes; a duplicate has none. */
+    /** Applies the entry at offset and returns its outcomes; a duplicate or a continuation has none. */
     public List<byte[]> applyEntry(long entrySequence, DirectBuffer buffer, int offset) {
         List<byte[]> outcomes = new ArrayList<>();
         applyEntry(entrySequence, buffer, offset, (outcomeBuffer, outcomeOffset) -> {
@@ -58,6 +60,11 @@ public final class ReferenceMatcher {
     /** Applies the entry at offset, which must not change during the call, and passes its outcomes to listener. */
     public void applyEntry(long entrySequence, DirectBuffer buffer, int offset, OutcomeListener listener) {
         entry.wrap(buffer, offset);
+        if (entry.entryType() == EntryType.CONTINUATION && rulesVersion >= 6) {
+            continuations.addEntry();
+            return;
+        }
+        continuations.beginEntry(rulesVersion);
         publisher.beginEntry(entrySequence, listener);
         currentEntrySequence = entrySequence;
         scans.beginEntry(entrySequence, entry.entryType(), rulesVersion);
@@ -84,7 +91,7 @@ public final class ReferenceMatcher {
             case REVOKE_SESSION -> applyRevokeSession();
             case CONTINUE_SCANS -> applyContinueScans();
             case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION -> applyAccessEntry();
-            case SBE_UNKNOWN, NULL_VAL -> publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            case CONTINUATION, SBE_UNKNOWN, NULL_VAL -> publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
         if (getOutcomeSequence() > previousOutcomeSequence) {
             timestamps = timestamps.addTimestamp(entry.timestampNanos());
@@ -102,14 +109,14 @@ public final class ReferenceMatcher {
 
     private void applyCommand(long entrySequence) {
         Session session = getOrCreateSession();
-        if (admitRequest(session)) {
+        if (admitCommand(session)) {
             commands.applyCommand(entrySequence, session);
         }
     }
 
     private void applyFundsCommand(long entrySequence) {
         Session session = getOrCreateSession();
-        if (admitRequest(session)) {
+        if (admitCommand(session)) {
             funds.applyCommand(entrySequence, session, commands.getTradingStatus());
         }
     }
@@ -143,7 +150,7 @@ public final class ReferenceMatcher {
 
     private void applyCancelAllAfter() {
         Session session = getOrCreateSession();
-        if (!admitRequest(session)) {
+        if (!admitCommand(session)) {
             return;
         }
         OutcomeReason reason = OutcomeReason.NONE;
@@ -172,6 +179,26 @@ public final class ReferenceMatcher {
             sessions.add(session);
         }
         return session;
+    }
+
+    /** Also returns false after it has rejected the command for its continuations, which follows the checks of the session. */
+    private boolean admitCommand(Session session) {
+        if (!admitRequest(session)) {
+            return false;
+        }
+        boolean permittedWhileDisabled =
+                switch (entry.entryType()) {
+                    case CANCEL, MASS_CANCEL, LIST_ORDERS, CANCEL_ALL_AFTER, QUERY_FUNDS -> true;
+                    default -> false;
+                };
+        if (continuations.getRejection() == OutcomeReason.NONE
+                || session.revoked
+                || (session.disabled && !permittedWhileDisabled)) {
+            return true;
+        }
+        publisher.beginHead(OutcomeType.REJECTED).reason(continuations.getRejection());
+        publisher.publishInChain(session);
+        return false;
     }
 
     /** Returns false if the entry is superseded or a duplicate. */

@@ -15,6 +15,10 @@ final class Session {
     boolean revoked;
     boolean disabled;
     long chainEndSequence;
+
+    /** The last continuation of the next outcome in the chain, or 0. */
+    long continuationSequence;
+
     long chainEndTimestampNanos;
 
     @Nullable

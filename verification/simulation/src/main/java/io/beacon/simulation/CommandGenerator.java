@@ -17,6 +17,7 @@ final class CommandGenerator {
             SelfTradePrevention.CANCEL_TAKER, SelfTradePrevention.CANCEL_MAKER, SelfTradePrevention.CANCEL_BOTH);
 
     boolean drawsQuoteAmounts;
+    boolean usesTexts;
 
     private final Choices choices;
     private final int priceRange;
@@ -28,6 +29,11 @@ final class CommandGenerator {
     }
 
     Trader.Command drawCommand(int accountId, int pairId) {
+        Trader.Command command = drawNumberedCommand(accountId, pairId);
+        return usesTexts ? TextIdentifiers.addTexts(command) : command;
+    }
+
+    private Trader.Command drawNumberedCommand(int accountId, int pairId) {
         long key = (long) accountId << 32 | pairId;
         long recentOrderId =
                 Math.max(1, lastOrderIdsByAccountAndPair.get(key) - choices.drawInt(0, RECENT_ORDER_COUNT));

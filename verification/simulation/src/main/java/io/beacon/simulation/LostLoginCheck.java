@@ -1,7 +1,7 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.RequestSequences;
-import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
@@ -29,7 +29,7 @@ final class LostLoginCheck {
             }
             loginsBySessionId.put(
                     outcome.sessionId(),
-                    new Login(generation, outcome.gatewayId(), outcome.cancelOnDisconnect() == BooleanType.TRUE));
+                    new Login(generation, outcome.gatewayId(), Continuations.hasCancelOnDisconnect(outcome)));
         }
     }
 }

@@ -97,6 +97,7 @@ final class MixedReleases {
                     ? null
                     : "result=" + result;
         });
+        simulation.workload.commands.usesTexts = true;
         for (int pairId : simulation.workload.getPairIds()) {
             simulation.workload.sendBurst(List.of(pairId), 20);
             cluster.world.runFor(20 * MILLISECOND);

@@ -126,6 +126,7 @@ public final class Simulation {
         Throwable violation = null;
         try {
             LOG.info("seed={}, {}", seed, cluster.plan);
+            workload.commands.usesTexts = releases == null && seed % 3 != 0;
             new RandomScenario(this).runScenario();
             if (releases != null) {
                 releases.completeUpgrade();

@@ -3,6 +3,7 @@ package io.beacon.simulation;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSession;
 import io.beacon.client.ClientSettings;
+import io.beacon.client.Report;
 import io.beacon.client.SessionListener;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.history.HistoryWriter;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class Trader implements SessionListener {
     private static final Logger LOG = LoggerFactory.getLogger(Trader.class);
 
-    /** The fields of any command; those that its message lacks have the encoded value 0. */
+    /** The fields of any command; those that its message lacks have the encoded value 0. A text that is not empty is sent instead of its identifier. */
     record Command(
             int pairId,
             EntryType type,
@@ -42,7 +43,33 @@ final class Trader implements SessionListener {
             long clientOrderId,
             long price,
             long quantity,
-            long newClientOrderId) {
+            long newClientOrderId,
+            String text,
+            String newText) {
+
+        Command(
+                int pairId,
+                EntryType type,
+                Side side,
+                OrderType orderType,
+                SelfTradePrevention selfTradePrevention,
+                long clientOrderId,
+                long price,
+                long quantity,
+                long newClientOrderId) {
+            this(
+                    pairId,
+                    type,
+                    side,
+                    orderType,
+                    selfTradePrevention,
+                    clientOrderId,
+                    price,
+                    quantity,
+                    newClientOrderId,
+                    "",
+                    "");
+        }
 
         static Command createCancelAllAfter(int pairId, int timeoutMillis) {
             return new Command(
@@ -222,6 +249,7 @@ final class Trader implements SessionListener {
     @Override
     public void onOrderReport(ExecutionReportDecoder report) {
         OutcomeDecoder outcome = report.outcome();
+        TextIdentifiers.checkReport(Report.copyMessage(report));
         if (outcome.outcomeType() == OutcomeType.OPEN_ORDER) {
             openOrderReportCount++;
         }
@@ -273,6 +301,9 @@ final class Trader implements SessionListener {
     private long encodeCommand(Command command, long tag) {
         int pairId = command.pairId();
         long clientOrderId = command.clientOrderId();
+        if (!command.text().isEmpty() || !command.newText().isEmpty()) {
+            return encodeCommandWithTexts(command, tag);
+        }
         return switch (command.type()) {
             case NEW_ORDER ->
                 command.orderType() == OrderType.QUOTE_MARKET
@@ -309,6 +340,39 @@ final class Trader implements SessionListener {
                         command.price(),
                         tag);
             default -> throw new IllegalArgumentException("not a client command: type=" + command.type());
+        };
+    }
+
+    /** An identifier without a text is sent as its decimal form. */
+    private long encodeCommandWithTexts(Command command, long tag) {
+        int pairId = command.pairId();
+        String text = command.text().isEmpty() ? Long.toString(command.clientOrderId()) : command.text();
+        String newText = command.newText().isEmpty() && command.newClientOrderId() != 0
+                ? Long.toString(command.newClientOrderId())
+                : command.newText();
+        return switch (command.type()) {
+            case NEW_ORDER ->
+                command.orderType() == OrderType.QUOTE_MARKET
+                        ? session.sendQuoteMarketOrder(
+                                pairId,
+                                command.selfTradePrevention(),
+                                text,
+                                command.quantity(),
+                                command.newClientOrderId(),
+                                tag)
+                        : session.sendNewOrder(
+                                pairId,
+                                command.side(),
+                                command.orderType(),
+                                command.selfTradePrevention(),
+                                text,
+                                command.price(),
+                                command.quantity(),
+                                tag);
+            case CANCEL -> session.sendCancel(pairId, text, tag);
+            case REPLACE -> session.sendReplace(pairId, text, newText, command.price(), command.quantity(), tag);
+            case LIST_ORDERS -> session.sendListOrders(pairId, text, tag);
+            default -> throw new IllegalArgumentException("the command has no text: type=" + command.type());
         };
     }
 

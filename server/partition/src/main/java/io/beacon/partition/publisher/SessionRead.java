@@ -1,5 +1,6 @@
 package io.beacon.partition.publisher;
 
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.runtime.Connection;
@@ -58,8 +59,9 @@ final class SessionRead {
     /** Returns false if the read first needs the predecessor of outcome, which becomes its target. */
     boolean tryAdvance(OutcomeDecoder outcome) {
         boolean predecessorsTooOld = minTimestampNanos > 0 && outcome.timestampNanos() < stopTimestampNanos;
-        if (outcome.previousSessionSequence() > cursor && !predecessorsTooOld) {
-            targetSequences.addLong(outcome.previousSessionSequence());
+        long previousSequence = Continuations.getPreviousChainSequence(outcome);
+        if (previousSequence > cursor && !predecessorsTooOld) {
+            targetSequences.addLong(previousSequence);
             return false;
         }
         cursor = outcome.sequence();

@@ -4,6 +4,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.context.PartitionContext;
+import io.beacon.protocol.Continuations;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -167,7 +168,7 @@ public final class SessionRegeneration {
             outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
             List<SessionRead> sessionReads = activeReadsBySessionId.get(outcome.sessionId());
             if (sessionReads != null
-                    && outcome.outcomeType() != OutcomeType.CONTROL
+                    && (outcome.outcomeType() != OutcomeType.CONTROL || Continuations.isContinuationOutcome(outcome))
                     && outcome.outcomeType() != OutcomeType.SESSION_SUPERSEDED) {
                 sessionReads.removeIf(read -> !offerOutcome(read));
                 if (sessionReads.isEmpty()) {
@@ -190,7 +191,7 @@ public final class SessionRegeneration {
             return false;
         }
         boolean selected = read.selectOutcome(outcome);
-        long skippedSequence = selected ? outcome.previousSessionSequence() : outcome.sequence();
+        long skippedSequence = selected ? Continuations.getPreviousChainSequence(outcome) : outcome.sequence();
         if ((selected || read.isFinished()) && skippedSequence > read.sentCursor) {
             sendBatch(read, epoch, skippedSequence, 0);
         }

@@ -1,6 +1,7 @@
 package io.beacon.partition.sequencer;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.matcher.PairReplica;
@@ -41,7 +42,7 @@ public final class SettingsReconciler {
         int revision = definition.rules().revision();
         FundsRules funds = definition.rules().funds();
         boolean revised = revision > replica.getRulesRevision();
-        int allowedRulesVersion = 5;
+        int allowedRulesVersion = catalog.isEnabled(Feature.MATCHING_RULES_6) ? 6 : 5;
         if ((revised && revision > enqueuedRevision) || allowedRulesVersion > enqueuedRulesVersion) {
             enqueuedRulesVersion = Math.max(enqueuedRulesVersion, allowedRulesVersion);
 
