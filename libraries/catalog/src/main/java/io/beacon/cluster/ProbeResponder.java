@@ -40,7 +40,7 @@ public final class ProbeResponder implements ConnectionHandler {
     private final boolean probed;
     private final CoordinatorLinks links;
     private final StallMeter meter;
-    private final Runnable tickTask = () -> tickDue = true;
+    private final Runnable tickTask = this::markTickDue;
     private boolean tickDue = true;
     private long tickNanos;
     private long deadlineNanos;
@@ -74,6 +74,10 @@ public final class ProbeResponder implements ConnectionHandler {
             }
             return false;
         });
+    }
+
+    private void markTickDue() {
+        tickDue = true;
     }
 
     private void runTick() {
