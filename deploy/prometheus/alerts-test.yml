@@ -63,6 +63,13 @@ tests:
       - {expr: 'count(ALERTS{alertname="BeaconJournalReplicaDown", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
   - interval: 5s
     input_series:
+      - {series: 'beacon_partition_missing_checkpoint_pairs{instance="a"}', values: 0x11 2x480}
+      - {series: 'beacon_journal_uncopied_checkpoint_pairs{instance="b"}', values: 0x11 2x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconCheckpointsMissing"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconCheckpointsMissing", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 2}]}
+  - interval: 5s
+    input_series:
       - {series: 'beacon_journal_sync_seconds_total', values: 0x11 0+5x480}
       - {series: 'beacon_journal_syncs_total', values: 0+100x492}
     promql_expr_test:

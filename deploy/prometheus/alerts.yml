@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "Journal group {{ $labels.journal_group }} has reduced redundancy; beacon status gives the reason."
           runbook_url: docs/runbooks.md#damaged-disk
+      - alert: BeaconCheckpointsMissing
+        expr: beacon_partition_missing_checkpoint_pairs > 0 or beacon_journal_uncopied_checkpoint_pairs > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks checkpoints of {{ $value }} pairs, so their takeover or restore can be slow."
+          runbook_url: docs/runbooks.md#missing-checkpoints
       - alert: BeaconJournalSyncSlow
         expr: rate(beacon_journal_sync_seconds_total[1m]) / rate(beacon_journal_syncs_total[1m]) > 0.01
         for: 2m

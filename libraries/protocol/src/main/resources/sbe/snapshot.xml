@@ -65,6 +65,31 @@
     <field name="outcomeSequence" id="3" type="int64"/>
   </sbe:message>
 
+  <!-- From feature level 4 on. Client to server. The answer is a StoreCheckpoint, with the file's size, and its fragments. -->
+  <sbe:message name="CopyCheckpoint" id="355">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="appliedSequence" id="2" type="int64"/>
+    <field name="outcomeSequence" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- From feature level 4 on. Client to server. The answer is a CheckpointInventory for each pair, InventoryComplete, and then a
+       CheckpointInventory for each pair that changes. -->
+  <sbe:message name="WatchCheckpoints" id="356">
+    <field name="maxCountPerPair" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- The pair's newest checkpoints in ascending order, without archived ones and those that the server knows to be unusable. -->
+  <sbe:message name="CheckpointInventory" id="357">
+    <field name="pairId" id="1" type="int32"/>
+    <group name="checkpoints" id="2">
+      <field name="appliedSequence" id="3" type="int64"/>
+      <field name="outcomeSequence" id="4" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="InventoryComplete" id="358">
+  </sbe:message>
+
   <!-- Client to server, without a response: the checkpoint after appliedSequence derives from lost entries. -->
   <sbe:message name="DeleteCheckpoint" id="390">
     <field name="pairId" id="1" type="int32"/>

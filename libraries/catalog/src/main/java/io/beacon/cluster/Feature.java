@@ -17,7 +17,10 @@ public enum Feature {
     LINK_ROWS(4),
 
     /** Matching rules version 6, and with them snapshot version 11 and the continuations of commands. */
-    MATCHING_RULES_6(4);
+    MATCHING_RULES_6(4),
+
+    /** The messages WatchCheckpoints and CopyCheckpoint, and version 2 of a backup, which has checkpoints. */
+    CHECKPOINT_COPIES(4);
 
     /** The level of a catalog that names none, and of a cluster file. */
     public static final int OLDEST_READABLE_LEVEL = 1;

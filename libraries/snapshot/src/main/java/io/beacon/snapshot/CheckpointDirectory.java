@@ -1,10 +1,13 @@
 package io.beacon.snapshot;
 
+import java.util.function.IntConsumer;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.HashSet;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import io.beacon.runtime.disk.Disk;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -14,11 +17,9 @@ import org.slf4j.LoggerFactory;
 /** The published checkpoints of one server, and their retention. Used on the environment's thread. */
 final class CheckpointDirectory {
     static final String NAME = "checkpoints";
+    static final String TEMPORARY_SUFFIX = ".tmp";
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDirectory.class);
-    private static final String TEMPORARY_SUFFIX = ".tmp";
-
-    private static final int MAX_GAP_FACTOR = 3;
     private static final long SCAN_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final CheckpointArchive archive;
@@ -28,6 +29,10 @@ final class CheckpointDirectory {
     /** Each list is in ascending order of appliedSequence. */
     private final Int2ObjectHashMap<List<CheckpointId>> checkpointsByPair = new Int2ObjectHashMap<>();
 
+    /** Listed checkpoints that count as no copy. A load still tries them, and so finds the evidence of lost entries. */
+    private final Set<CheckpointId> unusableCheckpoints = new HashSet<>();
+
+    private final List<IntConsumer> changeListeners = new ArrayList<>();
     private long temporaryFileCount;
 
     CheckpointDirectory(Disk disk, Worker writer, int retainedCount) {
@@ -70,26 +75,41 @@ final class CheckpointDirectory {
         return checkpointsByPair.getOrDefault(pairId, List.of());
     }
 
-    /**
-     * Lists a durable checkpoint, and only then thins those before the newest retainedCount. No gap grows beyond
-     * MAX_GAP_FACTOR times its distance from the newest, so their number grows with the logarithm of the length of the
-     * log. The others go to the archive.
-     */
+    List<CheckpointId> listUsableCheckpoints(int pairId) {
+        List<CheckpointId> checkpoints = new ArrayList<>(getCheckpoints(pairId));
+        checkpoints.removeAll(unusableCheckpoints);
+        return checkpoints;
+    }
+
+    Set<Integer> listPairIds() {
+        return new TreeSet<>(checkpointsByPair.keySet());
+    }
+
+    /** The listener receives the pair whose usable checkpoints have changed. */
+    void addChangeListener(IntConsumer listener) {
+        changeListeners.add(listener);
+    }
+
+    /** Lists a durable checkpoint, and only then moves those that {@link CheckpointRetention} removes to the archive. */
     void addCheckpoint(CheckpointId id) {
         List<CheckpointId> checkpoints = checkpointsByPair.computeIfAbsent(id.pairId(), pairId -> new ArrayList<>());
+        unusableCheckpoints.remove(id);
         if (!checkpoints.contains(id)) {
             checkpoints.add(id);
-            checkpoints.sort(Comparator.comparingLong(CheckpointId::appliedSequence));
+            checkpoints.sort(CheckpointId.ASCENDING_ORDER);
         }
-        long newestSequence = checkpoints.get(checkpoints.size() - 1).appliedSequence();
-        for (int index = checkpoints.size() - retainedCount - 1; index >= 0; index--) {
-            long previousSequence = index == 0 ? 0 : checkpoints.get(index - 1).appliedSequence();
-            long nextSequence = checkpoints.get(index + 1).appliedSequence();
-            if (nextSequence - previousSequence <= MAX_GAP_FACTOR * (newestSequence - nextSequence)) {
-                CheckpointId removed = checkpoints.remove(index);
-                submitDeletion(getPath(removed), () -> archive.archiveOrDeleteFile(removed, getPath(removed)));
-            }
+        // A discarded history's checkpoints can be ahead of the log, and must not displace the current ones.
+        for (CheckpointId removed :
+                CheckpointRetention.removeUnneeded(listUsableCheckpoints(id.pairId()), retainedCount)) {
+            checkpoints.remove(removed);
+            submitDeletion(getPath(removed), () -> archive.archiveOrDeleteFile(removed, getPath(removed)));
         }
+        notifyListeners(id.pairId());
+    }
+
+    void markUnusable(CheckpointId id) {
+        unusableCheckpoints.add(id);
+        notifyListeners(id.pairId());
     }
 
     /** Returns where the checkpoint is, if it exists. */
@@ -100,8 +120,9 @@ final class CheckpointDirectory {
     void deleteCheckpoint(CheckpointId id) {
         deleteFile(findPath(id));
         List<CheckpointId> checkpoints = checkpointsByPair.get(id.pairId());
-        if (checkpoints != null) {
-            checkpoints.remove(id);
+        if (checkpoints != null && checkpoints.remove(id)) {
+            unusableCheckpoints.remove(id);
+            notifyListeners(id.pairId());
         }
     }
 
@@ -114,7 +135,11 @@ final class CheckpointDirectory {
         submitDeletion(NAME, () -> archive.deleteCheckpoint(pairId, appliedSequence, maxOutcomeSequence));
     }
 
-    private void deleteFile(String path) {
+    private void notifyListeners(int pairId) {
+        changeListeners.forEach(listener -> listener.accept(pairId));
+    }
+
+    void deleteFile(String path) {
         submitDeletion(path, () -> disk.deleteFile(path));
     }
 

@@ -37,6 +37,10 @@ final class CheckpointFileWriter {
 
     void publishFile(CheckpointId id) throws IOException {
         closeFile();
+        publishFile(disk, temporaryPath, id);
+    }
+
+    static void publishFile(Disk disk, String temporaryPath, CheckpointId id) throws IOException {
         disk.renameFile(temporaryPath, CheckpointDirectory.getPath(id));
         disk.syncDirectory(CheckpointDirectory.NAME);
     }
@@ -46,7 +50,7 @@ final class CheckpointFileWriter {
         disk.deleteFile(temporaryPath);
     }
 
-    private void closeFile() throws IOException {
+    void closeFile() throws IOException {
         if (file != null) {
             file.close();
             file = null;

@@ -1,5 +1,9 @@
 package io.beacon.snapshot;
 
+import io.beacon.protocol.codec.WatchCheckpointsDecoder;
+import io.beacon.protocol.codec.CopyCheckpointDecoder;
+import io.beacon.protocol.codec.CheckpointStoredEncoder;
+import java.io.IOException;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -34,50 +38,65 @@ public final class CheckpointServer {
         void close();
     }
 
-    /** What the transfers of one server share. Reads have their own worker, so that recovery never waits for a sync. */
-    record Resources(
-            Environment environment,
-            CheckpointSettings settings,
-            CheckpointDirectory directory,
-            Worker writer,
-            Worker reader,
-            RateLimiter writeLimiter) {}
+    /** What the loads of one server share. They have their own worker, so that recovery never waits for a sync. */
+    record Resources(Environment environment, CheckpointDirectory directory, Worker reader) {}
 
     /** A hung volume completes no lookup. Beyond this count, a list omits the archive, as it does after a failed lookup. */
     private static final int MAX_PENDING_LOOKUP_COUNT = 16_384;
 
     private final Member member;
     private final Resources resources;
-    private final TransferScheduler stores;
+    private final CheckpointOutput output;
     private final TransferScheduler loads;
+    private final InventoryPublisher inventory;
     private final MessageBuffer message = new MessageBuffer();
+    private @Nullable HistoryCheck history;
+    private @Nullable CheckpointRepair repair;
+    private boolean listening;
     private int pendingLookupCount;
 
     public CheckpointServer(Environment environment, Member member, CheckpointSettings settings) {
         this.member = member;
-        Worker writer = environment.createWorker("checkpoint-writer");
         Worker reader = environment.createWorker("checkpoint-reader");
-        stores = new TransferScheduler(environment.getRandom(), writer);
         loads = new TransferScheduler(environment.getRandom(), reader);
+        environment.addPoller(loads);
+        output = CheckpointOutput.start(environment, environment.getDisk(), settings);
         resources = new Resources(
                 environment,
-                settings,
-                new CheckpointDirectory(environment.getDisk(), writer, settings.retainedCount()),
-                writer,
-                reader,
-                new RateLimiter(environment, settings.maxWriteBytesPerSecond()));
+                new CheckpointDirectory(environment.getDisk(), output.writer(), settings.retainedCount()),
+                reader);
+        inventory = new InventoryPublisher(environment, resources.directory());
+    }
+
+    /** Enables the {@link CheckpointAudit} and {@link #advanceRepair}. Call it before {@link #start}. */
+    public void enableRepair(HistoryCheck historyCheck) {
+        history = historyCheck;
     }
 
     public void start() {
         Environment environment = resources.environment();
-        environment.addPoller(loads);
-        environment.addPoller(stores);
-        resources
-                .directory()
-                .scanFiles(
-                        environment,
-                        () -> environment.listen(
-                                member.getCheckpointAddress(), ConnectionKind.INTERNAL, RequestHandler::new));
+        resources.directory().scanFiles(environment, () -> {
+            listening = true;
+            environment.listen(member.getCheckpointAddress(), ConnectionKind.INTERNAL, RequestHandler::new);
+            if (history != null) {
+                new CheckpointAudit(environment, resources.directory(), resources.reader(), history).startAudit();
+            }
+        });
+    }
+
+    /** Copies what this server lacks from peers. Call it regularly, from the feature level of its messages on. */
+    public void advanceRepair(List<Member> peers) {
+        if (repair == null && listening && history != null) {
+            repair = new CheckpointRepair(resources.environment(), resources.directory(), inventory, output, history);
+        }
+        if (repair != null) {
+            repair.advanceRepair(peers);
+        }
+    }
+
+    /** Returns the number of pairs that lack a checkpoint on this server, or -1 until it has compared them with its peers. */
+    public int getIncompletePairCount() {
+        return repair == null ? -1 : repair.getIncompletePairCount();
     }
 
     private final class RequestHandler implements ConnectionHandler {
@@ -97,6 +116,13 @@ public final class CheckpointServer {
                     startStore(connection, Messages.wrapMessage(new StoreCheckpointDecoder(), buffer, offset));
                 case LoadCheckpointDecoder.TEMPLATE_ID ->
                     startLoad(connection, Messages.wrapMessage(new LoadCheckpointDecoder(), buffer, offset));
+                case CopyCheckpointDecoder.TEMPLATE_ID ->
+                    startCopy(connection, Messages.wrapMessage(new CopyCheckpointDecoder(), buffer, offset));
+                case WatchCheckpointsDecoder.TEMPLATE_ID ->
+                    inventory.addWatcher(
+                            connection,
+                            Messages.wrapMessage(new WatchCheckpointsDecoder(), buffer, offset)
+                                    .maxCountPerPair());
                 case DeleteCheckpointDecoder.TEMPLATE_ID ->
                     deleteCheckpoint(Messages.wrapMessage(new DeleteCheckpointDecoder(), buffer, offset));
                 default -> {
@@ -108,9 +134,10 @@ public final class CheckpointServer {
 
         @Override
         public void onClose(Connection connection) {
+            inventory.removeWatcher(connection);
             if (transfer != null) {
                 transfer.close();
-                stores.removeTransfer(transfer);
+                output.scheduler().removeTransfer(transfer);
                 loads.removeTransfer(transfer);
             }
         }
@@ -162,14 +189,33 @@ public final class CheckpointServer {
 
         private void startStore(Connection connection, StoreCheckpointDecoder request) {
             CheckpointId id = new CheckpointId(request.pairId(), request.appliedSequence(), request.outcomeSequence());
-            transfer = new IncomingCheckpoint(resources, connection, id, request.chunkCount(), request.sizeBytes());
-            stores.addTransfer(transfer);
+            IncomingCheckpoint.Destination destination = new IncomingCheckpoint.Destination() {
+                @Override
+                public void finishFile(CheckpointFileWriter file) throws IOException {
+                    file.publishFile(id);
+                }
+
+                @Override
+                public void onFileFinished() {
+                    resources.directory().addCheckpoint(id);
+                    message.beginMessage(new CheckpointStoredEncoder());
+                    connection.send(message.getBuffer(), message.getLength());
+                }
+            };
+            transfer = new IncomingCheckpoint(
+                    output, connection, id, request, resources.directory().createTemporaryPath(), destination);
+            output.scheduler().addTransfer(transfer);
+        }
+
+        private void startCopy(Connection connection, CopyCheckpointDecoder request) {
+            CheckpointId id = new CheckpointId(request.pairId(), request.appliedSequence(), request.outcomeSequence());
+            transfer = new OutgoingCheckpoint(resources, connection, id, true);
+            loads.addTransfer(transfer);
         }
 
         private void startLoad(Connection connection, LoadCheckpointDecoder request) {
             CheckpointId id = new CheckpointId(request.pairId(), request.appliedSequence(), request.outcomeSequence());
-
-            transfer = new OutgoingCheckpoint(resources, connection, id);
+            transfer = new OutgoingCheckpoint(resources, connection, id, false);
             loads.addTransfer(transfer);
         }
     }

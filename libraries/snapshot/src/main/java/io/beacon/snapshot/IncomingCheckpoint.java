@@ -1,8 +1,7 @@
 package io.beacon.snapshot;
 
+import io.beacon.protocol.codec.StoreCheckpointDecoder;
 import io.beacon.matching.SnapshotException;
-import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.codec.CheckpointStoredEncoder;
 import io.beacon.runtime.Connection;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -13,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The server's side of a StoreCheckpoint request. It withholds acks while the disk is behind, so that it buffers at
+ * The receiver of a StoreCheckpoint and its fragments. It withholds acks while the disk is behind, so that it buffers at
  * most a few write steps and the client's window.
  */
 final class IncomingCheckpoint implements CheckpointServer.Transfer {
@@ -23,13 +22,21 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
     /** The charge for a transfer's objects and its connection, which bounds the number of small transfers. */
     private static final long FIXED_BYTES = 16 << 10;
 
+    interface Destination {
+        /** Runs on the writer once the whole file is synced. */
+        void finishFile(CheckpointFileWriter file) throws IOException;
+
+        void onFileFinished();
+    }
+
     /** The bytes of one write and sync. */
     private static final class WriteStep {
         private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
         private int length;
     }
 
-    private final CheckpointServer.Resources server;
+    private final CheckpointOutput output;
+    private final Destination destination;
     private final Connection connection;
     private final CheckpointId id;
     private final long sizeBytes;
@@ -44,24 +51,28 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
     private boolean closed;
 
     IncomingCheckpoint(
-            CheckpointServer.Resources server, Connection connection, CheckpointId id, int chunkCount, long sizeBytes) {
-        this.server = server;
+            CheckpointOutput output,
+            Connection connection,
+            CheckpointId id,
+            StoreCheckpointDecoder header,
+            String temporaryPath,
+            Destination destination) {
+        this.output = output;
+        this.destination = destination;
         this.connection = connection;
         this.id = id;
-        this.sizeBytes = sizeBytes;
-        remainingChunkCount = chunkCount;
+        sizeBytes = header.sizeBytes();
+        remainingChunkCount = header.chunkCount();
         file = new CheckpointFileWriter(
-                server.environment().getDisk(),
-                server.directory().createTemporaryPath(),
-                sizeBytes + server.settings().minFreeBytes());
-        openStep.buffer.putBytes(0, CheckpointFormat.encodeHeader(id, chunkCount));
+                output.disk(), temporaryPath, sizeBytes + output.settings().minFreeBytes());
+        openStep.buffer.putBytes(0, CheckpointFormat.encodeHeader(id, remainingChunkCount));
         openStep.length = CheckpointFormat.HEADER_LENGTH;
     }
 
     /** The buffers of the steps grow by half at a time. */
     @Override
     public long getMaxBufferBytes() {
-        long stepBytes = (MAX_ACKNOWLEDGED_STEP_COUNT + 2L) * server.settings().syncIntervalBytes();
+        long stepBytes = (MAX_ACKNOWLEDGED_STEP_COUNT + 2L) * output.settings().syncIntervalBytes();
         return Math.min(
                 TransferScheduler.MAX_BUFFER_BYTES,
                 FIXED_BYTES + Math.min(sizeBytes, CongestionWindow.MAX_WINDOW_BYTES + stepBytes) * 3 / 2);
@@ -84,7 +95,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
         if (fullSteps.size() <= MAX_ACKNOWLEDGED_STEP_COUNT) {
             assembler.sendAck(connection);
         }
-        if (!writing && !fullSteps.isEmpty() && server.writeLimiter().tryAcquireBytes(fullSteps.getFirst().length)) {
+        if (!writing && !fullSteps.isEmpty() && output.limiter().tryAcquireBytes(fullSteps.getFirst().length)) {
             writeStep(fullSteps.removeFirst());
         }
         return false;
@@ -94,7 +105,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
     public void close() {
         // A queued task would hold the buffers of a transfer that has never had a budget.
         if (!closed && writeSubmitted) {
-            server.writer().submit(file::discardFile, failure -> {
+            output.writer().submit(file::discardFile, failure -> {
                 if (failure != null) {
                     LOG.warn("cannot delete unfinished checkpoint: {}: {}", id, failure.toString());
                 }
@@ -108,7 +119,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
             throw new SnapshotException("chunk after the announced chunkCount: length=" + length);
         }
         openStep.length += CheckpointFormat.encodeRecord(buffer, offset, length, openStep.buffer, openStep.length);
-        if (--remainingChunkCount == 0 || openStep.length >= server.settings().syncIntervalBytes()) {
+        if (--remainingChunkCount == 0 || openStep.length >= output.settings().syncIntervalBytes()) {
             fullSteps.add(openStep);
             openStep = freeSteps.isEmpty() ? new WriteStep() : freeSteps.pop();
         }
@@ -118,12 +129,12 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
         boolean last = remainingChunkCount == 0 && fullSteps.isEmpty();
         writing = true;
         writeSubmitted = true;
-        server.writer()
+        output.writer()
                 .submit(
                         () -> {
                             file.appendBytes(step.buffer.byteArray(), step.length);
                             if (last) {
-                                file.publishFile(id);
+                                destination.finishFile(file);
                             }
                         },
                         failure -> onStepWritten(step, last, failure));
@@ -137,10 +148,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
             abortTransfer(failure);
         } else if (last) {
             closed = true;
-            server.directory().addCheckpoint(id);
-            MessageBuffer message = new MessageBuffer();
-            message.beginMessage(new CheckpointStoredEncoder());
-            connection.send(message.getBuffer(), message.getLength());
+            destination.onFileFinished();
         }
     }
 

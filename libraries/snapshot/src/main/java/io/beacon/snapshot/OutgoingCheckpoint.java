@@ -1,5 +1,7 @@
 package io.beacon.snapshot;
 
+import io.beacon.protocol.codec.StoreCheckpointEncoder;
+import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
@@ -10,19 +12,21 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The server's side of a LoadCheckpoint request. It checks each chunk as it reads it, and deletes a damaged file. */
+/** The server's side of a LoadCheckpoint or CopyCheckpoint request. It checks each chunk as it reads it, and deletes a damaged file. */
 final class OutgoingCheckpoint implements CheckpointServer.Transfer {
     private static final Logger LOG = LoggerFactory.getLogger(OutgoingCheckpoint.class);
 
     private final CheckpointServer.Resources server;
     private final Connection connection;
     private final CheckpointId id;
+    private final boolean sendsHeader;
     private @Nullable ChunkPrefetcher chunks;
     private @Nullable ChunkSender sender;
     private boolean started;
     private boolean closed;
 
-    OutgoingCheckpoint(CheckpointServer.Resources server, Connection connection, CheckpointId id) {
+    OutgoingCheckpoint(CheckpointServer.Resources server, Connection connection, CheckpointId id, boolean sendsHeader) {
+        this.sendsHeader = sendsHeader;
         this.server = server;
         this.connection = connection;
         this.id = id;
@@ -70,9 +74,23 @@ final class OutgoingCheckpoint implements CheckpointServer.Transfer {
         } else if (closed) {
             source.close();
         } else {
+            if (sendsHeader) {
+                sendHeader(source);
+            }
             chunks = new ChunkPrefetcher(server.reader(), source, this::onReadFailure);
             sender = new ChunkSender(server.environment(), connection, chunks, 0);
         }
+    }
+
+    private void sendHeader(FileSource source) {
+        MessageBuffer message = new MessageBuffer();
+        message.beginMessage(new StoreCheckpointEncoder())
+                .pairId(id.pairId())
+                .appliedSequence(id.appliedSequence())
+                .outcomeSequence(id.outcomeSequence())
+                .chunkCount(source.chunkCount)
+                .sizeBytes(source.sizeBytes);
+        connection.send(message.getBuffer(), message.getLength());
     }
 
     private void onReadFailure(IOException failure) {
@@ -87,11 +105,13 @@ final class OutgoingCheckpoint implements CheckpointServer.Transfer {
         private final String path = server.directory().findPath(id);
         private @Nullable DiskFile file;
         private int chunkCount;
+        private long sizeBytes;
         private long position = CheckpointFormat.HEADER_LENGTH;
 
         private void openFile() throws IOException {
             file = server.environment().getDisk().openFile(path);
             chunkCount = CheckpointFormat.readHeader(file, id);
+            sizeBytes = file.getSize();
         }
 
         @Override

@@ -43,6 +43,7 @@ public final class JournalNode {
     private @Nullable BackgroundJobs loadJobs;
     private @Nullable Replica replica;
     private @Nullable CommitWitness witness;
+    private @Nullable CheckpointService checkpoints;
     private BootRecord markRecord = BootRecord.NONE;
 
     public JournalNode(Environment environment, Catalog catalog, Member member, JournalSettings settings) {
@@ -68,6 +69,11 @@ public final class JournalNode {
         markRecord = record;
     }
 
+    /** Makes the checkpoints of service a part of this replica's redundancy. Call it before the first heartbeat. */
+    public void setCheckpointService(CheckpointService service) {
+        checkpoints = service;
+    }
+
     /** Loads the files in the background, then listens and recovers from the peers. */
     public void start() {
         KnownCommits commits = new KnownCommits(environment, witness);
@@ -75,6 +81,7 @@ public final class JournalNode {
             @Override
             public void onCatalog(Catalog received) {
                 catalogListener.accept(received);
+                shareCatalog();
             }
 
             @Override
@@ -101,12 +108,16 @@ public final class JournalNode {
             @Override
             public void onHeartbeat() {
                 reportPairWriters();
+                shareCatalog();
             }
 
             @Override
             public void collectMetrics(MetricSink sink) {
                 if (replica != null) {
                     replica.collectMetrics(sink);
+                }
+                if (checkpoints != null) {
+                    checkpoints.collectMetrics(sink);
                 }
             }
         };
@@ -149,6 +160,13 @@ public final class JournalNode {
         });
     }
 
+    /** After a restore, the replicas' addresses can change without a new catalog. */
+    private void shareCatalog() {
+        if (checkpoints != null && coordinatorClient != null) {
+            checkpoints.setCatalog(coordinatorClient.getCatalog());
+        }
+    }
+
     /** A restarted coordinator learns from this that the group is in use, even if every owner of its pairs has failed. */
     private void reportPairWriters() {
         if (coordinatorClient != null) {
@@ -162,7 +180,8 @@ public final class JournalNode {
 
     /** Returns why this replica, even if it votes, could not stand in for a peer, or null if it could. */
     public @Nullable String getDegradedReason() {
-        return replica == null ? null : replica.getDegradedReason();
+        String reason = replica == null ? null : replica.getDegradedReason();
+        return reason == null && checkpoints != null ? checkpoints.getDegradedReason() : reason;
     }
 
     /** Returns why this replica does not acknowledge appends, or null if it does. */

@@ -3,6 +3,8 @@ package io.beacon.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.beacon.snapshot.CheckpointSettings;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
@@ -157,6 +159,25 @@ class JournalBackupTest {
 
         assertThatThrownBy(() -> restoreReplica("journal-0", null))
                 .hasMessageContainingAll("several backups", "journal-0", "journal-1");
+    }
+
+    @Test
+    void shouldRefuseAManifestWhoseLastFileIsOfAnotherBackup() throws Exception {
+        Catalog catalog = file.getCatalog().withMinFeatureLevel(Feature.NEWEST_LEVEL);
+        startCheckpointServers(catalog);
+        waitUntilRedundant();
+        Manifest manifest = backup.updateBackup(client, catalog, catalogReader).get(0);
+        assertThat(restoreReplica("journal-1", null).formatVersion()).isEqualTo(2);
+        Path path = directory.resolve("backup/journal-0/backup.json");
+        Files.writeString(path, Files.readString(path).replace(manifest.lastFileSha256(), "0".repeat(64)));
+
+        assertThatThrownBy(() -> restoreReplica("journal-2", null)).hasMessageContaining("not the file that");
+    }
+
+    @Test
+    void shouldWriteThePreviousFormatUntilTheUpgradeIsFinalized() throws Exception {
+        assertThat(updateBackup()).extracting(Manifest::formatVersion).containsOnly(1);
+        assertThat(directory.resolve("backup/journal-0/checkpoints")).doesNotExist();
     }
 
     @Test
@@ -416,6 +437,14 @@ class JournalBackupTest {
         environment.execute(node::start);
         environments.add(environment);
         nodes.add(node);
+    }
+
+    private void startCheckpointServers(Catalog catalog) {
+        for (Member member : catalog.getMembers(Role.JOURNAL)) {
+            NettyEnvironment environment = environments.get(member.index());
+            environment.execute(
+                    () -> new CheckpointService(catalog, member, CheckpointSettings.createDefault()).start(environment));
+        }
     }
 
     /** index counts the running replicas. */

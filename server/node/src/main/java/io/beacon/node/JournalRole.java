@@ -1,5 +1,6 @@
 package io.beacon.node;
 
+import io.beacon.journal.CheckpointService;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.journal.JournalNode;
@@ -11,7 +12,6 @@ import io.beacon.runtime.disk.TmpfsRecord;
 import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
 import io.beacon.runtime.metrics.MetricSource;
-import io.beacon.snapshot.CheckpointServer;
 import io.beacon.snapshot.CheckpointSettings;
 import java.io.File;
 import java.io.IOException;
@@ -61,15 +61,16 @@ final class JournalRole implements NodeRole {
                 witnessDirectory.toAbsolutePath().normalize().toString().hashCode();
         BootRecord witnessRecord =
                 TmpfsRecord.openRecord(recordDirectory, markName + "-witness-" + Integer.toHexString(directoryHash));
+        CheckpointService checkpoints =
+                new CheckpointService(context.getCatalog(), context.getMember(), checkpointSettings);
         context.startEnvironment("journal", environment -> {
             JournalNode node = new JournalNode(environment, context.getCatalog(), context.getMember(), journalSettings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
             node.setWitness(witnessDisk, witnessRecord);
             node.setMarkRecord(markRecord);
+            node.setCheckpointService(checkpoints);
             node.start();
         });
-        context.startEnvironment(
-                "checkpoint",
-                environment -> new CheckpointServer(environment, context.getMember(), checkpointSettings).start());
+        context.startEnvironment("checkpoint", checkpoints::start);
     }
 }

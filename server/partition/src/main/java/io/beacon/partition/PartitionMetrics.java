@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.partition.context.PartitionContext;
 import io.beacon.matching.PageAllocator;
 import io.beacon.partition.lifecycle.HostedPair;
 import io.beacon.partition.lifecycle.OwnedPair;
@@ -24,10 +25,14 @@ final class PartitionMetrics {
             "partition_applied_sequence", "The last applied entry of each copy of a pair.", "pair_id", "pair_role");
     private static final Metric CHECKPOINT_LAG = Metric.createGauge(
             "partition_checkpoint_lag_entries", "Entries applied since the last checkpoint.", "pair_id");
+    private static final Metric MISSING_CHECKPOINTS = Metric.createGauge(
+            "partition_missing_checkpoint_pairs", "Owned pairs whose checkpoint is lost or cannot be stored.");
 
     private PartitionMetrics() {}
 
-    static void collectMetrics(PageAllocator allocator, PairTable pairs, PageAccounting pages, MetricSink sink) {
+    static void collectMetrics(PartitionContext context, PairTable pairs, PageAccounting pages, MetricSink sink) {
+        PageAllocator allocator = context.getAllocator();
+        sink.addValue(MISSING_CHECKPOINTS, context.getMissingCheckpoints().countPairs());
         sink.addValue(MEMORY, (double) allocator.getUsedBytes(), "used");
         sink.addValue(MEMORY, (double) allocator.getFreeBytes(), "free");
         sink.addValue(AVAILABLE_MEMORY, (double) pages.getAvailableBytes());

@@ -197,7 +197,12 @@ public final class PartitionNode {
 
         @Override
         public void collectMetrics(MetricSink sink) {
-            PartitionMetrics.collectMetrics(context.getAllocator(), pairs, pages, sink);
+            PartitionMetrics.collectMetrics(context, pairs, pages, sink);
+        }
+
+        @Override
+        public @Nullable String getDegradedReason() {
+            return context.getMissingCheckpoints().getDegradedReason();
         }
 
         @Override

@@ -57,7 +57,8 @@ final class JournalArchiveCommands {
     }
 
     private static String formatManifest(JournalBackup.Manifest manifest) {
-        return "every entry committed before " + manifest.startTime() + ", file_count=" + manifest.lastFileId();
+        return "every entry committed before " + manifest.startTime() + ", file_count=" + manifest.lastFileId()
+                + ", checkpointed_pair_count=" + manifest.checkpointedPairCount();
     }
 
     private static Catalog readBackupCatalog(JournalBackup backup, List<Member> group, JournalBackup.Manifest manifest)

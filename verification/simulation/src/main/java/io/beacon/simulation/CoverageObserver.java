@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.codec.CopyCheckpointDecoder;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DisconnectDecoder;
@@ -59,6 +60,7 @@ final class CoverageObserver implements FrameObserver {
             case ReadSessionOutcomesDecoder.TEMPLATE_ID -> coverage.countEvent("feed read for a resuming session");
             case ReadGatewayOutcomesDecoder.TEMPLATE_ID -> coverage.countEvent("feed read for a lagging gateway");
             case StoreCheckpointDecoder.TEMPLATE_ID -> coverage.countEvent("checkpoint upload");
+            case CopyCheckpointDecoder.TEMPLATE_ID -> coverage.countEvent("checkpoint copied by a replica or backup");
             case LoadCheckpointDecoder.TEMPLATE_ID -> coverage.countEvent("checkpoint download");
             default -> {}
         }

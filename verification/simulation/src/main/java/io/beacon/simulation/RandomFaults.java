@@ -73,6 +73,7 @@ final class RandomFaults {
                 new Action("journal disk bit flip", () -> storage.flipJournalBit(targets.pickGroup())),
                 new Action("journal disk lost with the only other copy cut off", this::loseDiskOfQuorum),
                 new Action("checkpoints damaged", () -> storage.damageCheckpoints(targets.pickGroup())),
+                new Action("checkpoints deleted", () -> storage.deleteCheckpoints(targets.pickGroup())),
                 new Action("feed disk empty", () -> storage.wipeDisk(targets.pickMember(Role.FEED))),
                 new Action("feed disk old", () -> storage.restoreOldDisk(targets.pickMember(Role.FEED))),
                 new Action("feed disk bit flip", () -> storage.flipBits(targets.pickMember(Role.FEED), "")),

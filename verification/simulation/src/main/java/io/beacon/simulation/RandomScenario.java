@@ -114,6 +114,17 @@ final class RandomScenario {
             migrateUntilThrottled();
         } else if (choices.drawPercent(2)) {
             new DiskOutageCheck(simulation).verifyRestartDuringOutage(targets.pickGroup());
+        } else if (choices.drawPercent(8)) {
+            int group = targets.pickGroup();
+            if (!faultKinds.hasFlippedBit(group)) {
+                simulation.coverage.countEvent("request: three journal disks replaced in turn");
+                new CheckpointCheck(simulation).replaceDisks(group);
+            }
+        } else if (choices.drawPercent(8)) {
+            int group = targets.pickGroup();
+            if (!faultKinds.hasFlippedBit(group)) {
+                new CheckpointCheck(simulation).verifyBackups(group);
+            }
         }
     }
 

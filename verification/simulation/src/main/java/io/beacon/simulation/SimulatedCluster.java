@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import io.beacon.journal.CheckpointService;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
@@ -23,7 +24,6 @@ import io.beacon.simulatedruntime.InMemoryEnsemble;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
-import io.beacon.snapshot.CheckpointServer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -112,8 +112,9 @@ final class SimulatedCluster {
         SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));
         processes.put(member, process);
         if (member.role() == Role.JOURNAL) {
-            process.startEnvironment(
-                    environment -> new CheckpointServer(environment, member, plan.checkpoint()).start());
+            CheckpointService checkpoints = new CheckpointService(catalog, member, plan.checkpoint());
+            Objects.requireNonNull(journals.get(member)).setCheckpointService(checkpoints);
+            process.startEnvironment(checkpoints::start);
         } else if (member.role() == Role.GATEWAY) {
             startGatewayShards(process, member);
         } else if (member.role() == Role.PARTITION) {

@@ -132,6 +132,7 @@ public final class Simulation {
                 releases.completeUpgrade();
             }
             VerificationResult.Counts counts = verifyRecovery().counts();
+            new CheckpointCheck(this).verifyReplayBound();
             verifyDeadlines(requests);
             coverage.countEvents("total commands", counts.sentCommandCount());
             coverage.countEvents("total trades", counts.tradeCount());

@@ -1,5 +1,7 @@
 package io.beacon.simulation;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -82,6 +84,27 @@ final class StorageFaults {
     void damageCheckpoints(int group) {
         for (Member member : cluster.catalog.getJournalGroup(group)) {
             flipBits(member, CHECKPOINT_PREFIX);
+        }
+    }
+
+    /** Restarts most replicas of the group without their checkpoints, as the runbook for a full disk permits. */
+    void deleteCheckpoints(int group) {
+        for (Member member : cluster.catalog.getJournalGroup(group)) {
+            if (choices.drawPercent(75)) {
+                deleteCheckpoints(stopMember(member));
+            }
+        }
+    }
+
+    static void deleteCheckpoints(SimulatedDisk disk) {
+        try {
+            for (String path : disk.listPaths()) {
+                if (path.startsWith(CHECKPOINT_PREFIX)) {
+                    disk.openDisk().deleteFile(path);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

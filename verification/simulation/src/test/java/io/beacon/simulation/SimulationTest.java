@@ -42,6 +42,8 @@ class SimulationTest {
                         "migration onto a standby",
                         "migration aborted: HANDOFF_UNCONFIRMED",
                         "checkpoint download",
+                        "checkpoint copied by a replica or backup",
+                        "checkpoint restored from a backup",
                         "zone fault in phase CUTOVER",
                         "feed read for a resuming session",
                         "feed read for a lagging gateway",

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** The simulator can control node logic only if every class that a node reaches gets the outside from Environment. */
 class NodeLogicArchitectureTest {
     private static final Pattern ROOT_CLASS = Pattern.compile(
-            "io\\.beacon\\.\\w+\\.(\\w+Node|CheckpointServer|GatewayShard|ClientSession|OutcomeSubscriber)");
+            "io\\.beacon\\.\\w+\\.(\\w+Node|CheckpointService|GatewayShard|ClientSession|OutcomeSubscriber)");
     private static final Pattern FORBIDDEN_TARGET = Pattern.compile(String.join(
             "|",
             "java\\.net\\.",

@@ -1,5 +1,6 @@
 package io.beacon.journal.backup;
 
+import io.beacon.protocol.EntryMark;
 import io.beacon.journal.JournalSettings;
 import io.beacon.journal.archive.ArchiveRange;
 import io.beacon.journal.archive.ArchiveReader;
@@ -80,6 +81,11 @@ public final class GroupCopy {
             }
         }
         return null;
+    }
+
+    boolean hasEntry(int logId, EntryMark mark) throws IOException {
+        UnsafeBuffer entry = readEntry(logId, mark.sequence());
+        return entry != null && EntryMark.readTimestampNanos(entry, 0) == mark.timestampNanos();
     }
 
     /** Returns null if the log has no entry at sequence. */

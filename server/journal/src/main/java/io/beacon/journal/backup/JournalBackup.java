@@ -2,6 +2,12 @@ package io.beacon.journal.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HexFormat;
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import java.nio.ByteBuffer;
+import io.beacon.snapshot.CheckpointFiles;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Json;
@@ -29,13 +35,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A backup directory: for each journal group, the archive files of one replica, in a subdirectory with that replica's name.
+ * A backup directory: for each journal group, the archive files of one replica and the checkpoints, in a subdirectory with that replica's name.
  * A later backup adds the new ones, or copies another replica if that one cannot serve. An interrupted backup leaves the previous
  * one usable. Blocking.
  */
 public final class JournalBackup {
-    /** The files up to lastFileId hold every entry that was committed before startTime. */
-    public record Manifest(int formatVersion, String member, long lastFileId, String startTime) {}
+    /**
+     * The files up to lastFileId hold every entry that was committed before startTime.
+     *
+     * @param lastFileSha256 null in version 1, which has no checkpoints
+     */
+    public record Manifest(
+            int formatVersion,
+            String member,
+            long lastFileId,
+            String startTime,
+            @Nullable String lastFileSha256,
+            int checkpointedPairCount) {}
 
     /** Decodes the catalog from the backup of group 0 that manifest describes. */
     public interface CatalogReader {
@@ -43,7 +59,7 @@ public final class JournalBackup {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(JournalBackup.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String MANIFEST_NAME = "backup.json";
     private static final String PENDING_MANIFEST_NAME = "backup.json.pending";
 
@@ -159,13 +175,26 @@ public final class JournalBackup {
         openCopy(group, manifest).readLog(logId, listener);
     }
 
-    private GroupCopy openCopy(List<Member> group, Manifest manifest) throws IOException {
+    GroupCopy openCopy(List<Member> group, Manifest manifest) throws IOException {
         Member origin = group.stream()
                 .filter(member -> member.getName().equals(manifest.member()))
                 .findAny()
                 .orElseThrow();
         JournalFiles files = new JournalFiles(new ReadOnlyDisk(directory.resolve(origin.getName())), origin.index());
-        return new GroupCopy(files, manifest.lastFileId());
+        GroupCopy copy = new GroupCopy(files, manifest.lastFileId());
+        // An interrupted mirror can have the manifest of one backup, and the files of an older one from the same member.
+        String expectedDigest = manifest.lastFileSha256();
+        if (expectedDigest != null
+                && !expectedDigest.equals(computeSha256(files.readWholeArchive(manifest.lastFileId())))) {
+            throw new JournalFiles.DamageException(
+                    manifest.lastFileId(),
+                    "it is damaged, or not the file that " + MANIFEST_NAME + " describes: member=" + manifest.member());
+        }
+        return copy;
+    }
+
+    CheckpointFiles openCheckpoints(Manifest manifest) {
+        return new CheckpointFiles(new ReadOnlyDisk(directory.resolve(manifest.member())));
     }
 
     /** Applies {@link ClusterMarkers#verifyMarker} to the backups of all groups. */
@@ -241,12 +270,13 @@ public final class JournalBackup {
     private Manifest parseManifest(Member origin) throws IOException {
         Path path = directory.resolve(origin.getName()).resolve(MANIFEST_NAME);
         Manifest manifest = Json.parseJson(Files.readString(path), Manifest.class);
-        if (manifest.formatVersion() != FORMAT_VERSION
+        if (manifest.formatVersion() < 1
+                || manifest.formatVersion() > FORMAT_VERSION
                 || manifest.lastFileId() < 1
                 || !origin.getName().equals(manifest.member())) {
             throw new IOException(path + " has formatVersion=" + manifest.formatVersion() + ", member="
                     + manifest.member() + ", lastFileId=" + manifest.lastFileId() + "; expected formatVersion="
-                    + FORMAT_VERSION + ", member=" + origin.getName() + " and at least one file");
+                    + FORMAT_VERSION + " or lower, member=" + origin.getName() + " and at least one file");
         }
         return manifest;
     }
@@ -287,8 +317,9 @@ public final class JournalBackup {
             var unused = ClusterMarkers.verifyMarker(memberDirectory, catalog.clusterId());
             try (FileDisk disk = FileDisk.open(memberDirectory)) {
                 JournalFiles files = new JournalFiles(disk, member.index());
-                Manifest manifest =
-                        new Manifest(FORMAT_VERSION, member.getName(), backup.copyFrom(member, files), startTime);
+                Manifest manifest = catalog.isEnabled(Feature.CHECKPOINT_COPIES)
+                        ? copyWithCheckpoints(client, backup, group, member, files, startTime)
+                        : new Manifest(1, member.getName(), backup.copyFrom(member, files), startTime, null, 0);
                 String problem = findMissingEntry(group, manifest, previous);
                 if (problem != null) {
                     throw new IOException("the new copy of " + member.getName() + " " + problem
@@ -304,6 +335,32 @@ public final class JournalBackup {
             }
         }
         throw new BackupSource.SourceException(refusals.toString());
+    }
+
+    private Manifest copyWithCheckpoints(
+            BlockingClient client,
+            GroupBackup backup,
+            List<Member> group,
+            Member source,
+            JournalFiles files,
+            String startTime)
+            throws IOException {
+        CheckpointBackup checkpoints = new CheckpointBackup(client, files.disk());
+        checkpoints.downloadCheckpoints(group);
+        long lastFileId = backup.copyFrom(source, files);
+        int pairCount = checkpoints.publishCheckpoints(new GroupCopy(files, lastFileId));
+        String digest = computeSha256(files.readWholeArchive(lastFileId));
+        return new Manifest(FORMAT_VERSION, source.getName(), lastFileId, startTime, digest, pairCount);
+    }
+
+    private static String computeSha256(ByteBuffer content) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(content);
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK provides algorithm=SHA-256", e);
+        }
     }
 
     /** Avoids a whole copy that could not replace previous. */

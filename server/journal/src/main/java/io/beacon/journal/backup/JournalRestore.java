@@ -1,5 +1,8 @@
 package io.beacon.journal.backup;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.beacon.snapshot.CheckpointFiles;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Member;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class JournalRestore {
     /** All but the newest keptFileCount archive files go to the replica's subdirectory of directory. */
     public record Offload(Path directory, int keptFileCount) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(JournalRestore.class);
 
     private final JournalBackup backup;
     private final Catalog catalog;
@@ -49,6 +54,7 @@ public final class JournalRestore {
     private void createJournal(Member replica, Path dataDirectory, @Nullable Manifest manifest) throws IOException {
         String clusterId =
                 ClusterMarkers.verifyMarker(dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), catalog.clusterId());
+        var unused = ClusterMarkers.verifyMarker(dataDirectory.resolve(CheckpointFiles.DIRECTORY), clusterId);
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
             JournalFiles files = new JournalFiles(disk, replica.index(), new AtomicLong(), clusterId);
             files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
@@ -63,14 +69,37 @@ public final class JournalRestore {
                         dataDirectory, offload.directory().resolve(replica.getName()), offload.keptFileCount());
             }
             restoreFiles(manifest, files);
+            if (manifest != null && manifest.formatVersion() > 1) {
+                restoreCheckpoints(replica, manifest, disk, clusterId);
+            }
             disk.renameFile(JournalFiles.RESTORING_MARKER_PATH, JournalFiles.RESTORED_MARKER_PATH);
             files.syncDirectory(JournalFiles.WAL_DIRECTORY);
         }
     }
 
+    /** Opening the copy also compares its last file with manifest. */
+    private void restoreCheckpoints(Member replica, Manifest manifest, FileDisk disk, String clusterId)
+            throws IOException {
+        GroupCopy logs = backup.openCopy(getGroup(replica), manifest);
+        ClusterMarkers.writeMarker(disk, CheckpointFiles.DIRECTORY, clusterId);
+        int pairCount =
+                CheckpointBackup.restoreCheckpoints(backup.openCheckpoints(manifest), logs, new CheckpointFiles(disk));
+        if (pairCount < manifest.checkpointedPairCount()) {
+            LOG.warn(
+                    "checkpoints are missing from the backup, so their pairs replay their whole logs: member={}, pairCount={}, expectedPairCount={}",
+                    replica.getName(),
+                    pairCount,
+                    manifest.checkpointedPairCount());
+        }
+    }
+
+    private List<Member> getGroup(Member replica) {
+        return catalog.getJournalGroup(replica.index() / Catalog.JOURNAL_GROUP_SIZE);
+    }
+
     /** Throws IllegalArgumentException if the backup of the group of replica is missing, or newer than that of group 0. */
     public Manifest readVerifiedManifest(Member replica) throws IOException {
-        Manifest manifest = backup.readManifest(catalog.getJournalGroup(replica.index() / Catalog.JOURNAL_GROUP_SIZE));
+        Manifest manifest = backup.readManifest(getGroup(replica));
         requireCoveredByFirstGroup(manifest);
         return manifest;
     }

@@ -59,7 +59,6 @@ public final class Recovery {
     /** A running peer answers within this many ticks of the sponsor, and is then not omitted. */
     private static final int OMISSION_DELAY_TICKS = 2;
 
-    private final GroupMembers group;
     private final Member self;
     private final int replicaIndex;
     private final JournalStorage storage;
@@ -116,7 +115,6 @@ public final class Recovery {
         this.commits = commits;
         declarationCheck = new DeclarationCheck(commits, storage, mark);
         this.lossCheck = lossCheck;
-        this.group = group;
         this.history = history;
         this.pageLogCount = pageLogCount;
         self = group.self();

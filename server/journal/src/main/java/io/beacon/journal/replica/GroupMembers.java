@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /** A replica's view of its group in the live catalog. */
 public record GroupMembers(Supplier<Catalog> catalogSource, Member self) {
-    List<Member> listMembers() {
+    public List<Member> listMembers() {
         return catalogSource.get().getJournalGroup(self.index() / JOURNAL_GROUP_SIZE);
     }
 

@@ -1,5 +1,6 @@
 package io.beacon.partition.checkpoint;
 
+import io.beacon.snapshot.CheckpointLosses;
 import io.beacon.matching.Snapshot;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
@@ -47,6 +48,11 @@ public final class CheckpointSchedule {
     private long earliestStartNanos;
     private long delegationEndNanos;
     private boolean finalStorePlanned;
+    private boolean ownerExamined;
+
+    /** Whether the last store has failed, or the pair has arrived with a long log and no checkpoint. */
+    private boolean overdue;
+
     /** Random, so that pairs with equal rates do not all store their checkpoints at once. */
     private double intervalFactor;
 
@@ -68,6 +74,7 @@ public final class CheckpointSchedule {
     public void recordCheckpoint(long sequence) {
         if (sequence > newestSequence) {
             newestSequence = sequence;
+            overdue = false;
             checkpointNanos = context.getNanos();
             checkpointExtraWorkCount = extraWorkCount;
             checkpointOrderCount = -1;
@@ -116,6 +123,7 @@ public final class CheckpointSchedule {
 
     /** onFrozen runs when the outcomes up to the snapshot are in the queue. */
     public void storeAsOwner(PairReplica replica, Runnable onFrozen) {
+        reportMissingCheckpoint(replica);
         if (isDue(replica, isDelegated() ? MAX_DELEGATED_INTERVAL_COUNT : intervalFactor) && canStore(replica)) {
             storeCheckpoint(replica, onFrozen);
         }
@@ -160,8 +168,27 @@ public final class CheckpointSchedule {
         }
     }
 
+    /** A busy pair passes several intervals between two stores, so the replay alone shows no fault. */
+    private void reportMissingCheckpoint(PairReplica replica) {
+        if (!ownerExamined) {
+            ownerExamined = true;
+            overdue = newestSequence == 0 && isDue(replica, MAX_DELEGATED_INTERVAL_COUNT);
+        }
+        boolean missing = (overdue || getRemainingSequence(replica) != CheckpointLosses.NO_LOSS)
+                && isDue(replica, MAX_DELEGATED_INTERVAL_COUNT);
+        context.getMissingCheckpoints().reportPair(replica.getPairId(), missing);
+    }
+
+    private long getRemainingSequence(PairReplica replica) {
+        return context.getCheckpointLosses().getRemainingSequence(replica.getDefinition());
+    }
+
     private boolean isDue(PairReplica replica, double intervalCount) {
         long workCount = computeReplayWorkCount(replica);
+        long remainingSequence = getRemainingSequence(replica);
+        if (remainingSequence != CheckpointLosses.NO_LOSS) {
+            workCount = Math.max(workCount, replica.getAppliedSequence() - remainingSequence);
+        }
         // With the current count alone, the interval of a book that only grows would rise faster than its work.
         long orderCount = Math.min(checkpointOrderCount, replica.getRestingOrderCount());
         long intervalWorkCount = Math.max(context.getSettings().checkpointEntryCount(), 2 * orderCount);
@@ -204,8 +231,11 @@ public final class CheckpointSchedule {
         runningStore = context.getCheckpoints()
                 .storeCheckpoint(replica.getDefinition(), snapshot, replica::closeSnapshot, stored -> {
                     endStore();
+                    overdue = !stored;
                     if (stored) {
                         recordCheckpoint(sequence);
+                        context.getCheckpointLosses().clearLoss(replica.getDefinition());
+                        context.getMissingCheckpoints().reportPair(replica.getPairId(), false);
                         chooseIntervalFactor();
                         earliestStartNanos = context.getNanos()
                                 + TimeUnit.SECONDS.toNanos(context.getSettings().checkpointEntryCount())

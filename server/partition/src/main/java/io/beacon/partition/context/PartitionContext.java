@@ -1,5 +1,6 @@
 package io.beacon.partition.context;
 
+import io.beacon.snapshot.CheckpointLosses;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.LossReporter;
@@ -50,6 +51,8 @@ public final class PartitionContext {
     private final MessageBuffer message = new MessageBuffer();
     private final CoordinatorClient coordinators;
     private final CheckpointClient checkpoints;
+    private final CheckpointLosses checkpointLosses;
+    private final MissingCheckpoints missingCheckpoints;
     private final LossReporter losses;
     private final SpareConnections spareConnections;
     private final List<JournalClient> journals = new ArrayList<>();
@@ -81,6 +84,8 @@ public final class PartitionContext {
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
         resultLatency = new ResultLatency(environment, journals);
+        checkpointLosses = new CheckpointLosses(environment);
+        missingCheckpoints = new MissingCheckpoints(environment);
         peers = new PeerMonitor(environment, coordinators, settings.handoffTimeoutMillis());
         losses = new LossReporter(environment, catalog, member);
         spareConnections = new SpareConnections(environment, partitionId);
@@ -92,6 +97,7 @@ public final class PartitionContext {
     public void applyCatalog(Catalog catalog) {
         spareConnections.applyCatalog(catalog);
         feedLimits.applyCatalog(catalog);
+        checkpointLosses.applyCatalog(catalog);
         accessRules = AccessRules.createFromCatalog(catalog);
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, coordinators::getCatalog, group, journalSettings));
@@ -247,6 +253,14 @@ public final class PartitionContext {
 
     public CheckpointClient getCheckpoints() {
         return checkpoints;
+    }
+
+    public CheckpointLosses getCheckpointLosses() {
+        return checkpointLosses;
+    }
+
+    public MissingCheckpoints getMissingCheckpoints() {
+        return missingCheckpoints;
     }
 
     public SpareConnections getSpareConnections() {

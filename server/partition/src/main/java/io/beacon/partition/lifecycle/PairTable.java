@@ -1,5 +1,6 @@
 package io.beacon.partition.lifecycle;
 
+import java.util.Optional;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
@@ -74,6 +75,8 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
                 sizes);
         feedHeartbeats = new FeedHeartbeats(context, services.publishing());
         sessionRegeneration = new SessionRegeneration(context, services.publishing(), this);
+        context.getCheckpointLosses()
+                .setListener(pairId -> Optional.ofNullable(findPair(pairId)).ifPresent(PairLifecycle::scheduleRound));
     }
 
     /** Returns a copy, so a pair may be released during an iteration. Its cost grows with the idle pairs too. */
