@@ -1,15 +1,15 @@
 package io.beacon.snapshot;
 
-import java.util.function.IntConsumer;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.HashSet;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import io.beacon.runtime.disk.Disk;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -33,7 +33,9 @@ public final class CheckpointFiles {
         for (String name : disk.listFiles(DIRECTORY)) {
             CheckpointId id = CheckpointId.parseFileName(name);
             if (id != null) {
-                checkpoints.computeIfAbsent(id.pairId(), pairId -> new ArrayList<>()).add(id);
+                checkpoints
+                        .computeIfAbsent(id.pairId(), pairId -> new ArrayList<>())
+                        .add(id);
             }
         }
         checkpoints.values().forEach(list -> list.sort(CheckpointId.ASCENDING_ORDER));

@@ -58,7 +58,11 @@ final class CheckpointRepair implements CheckpointInventories.Listener {
     private boolean compared;
 
     CheckpointRepair(
-            Environment environment, CheckpointDirectory directory, InventoryPublisher publisher, CheckpointOutput output, HistoryCheck history) {
+            Environment environment,
+            CheckpointDirectory directory,
+            InventoryPublisher publisher,
+            CheckpointOutput output,
+            HistoryCheck history) {
         this.environment = environment;
         this.directory = directory;
         this.publisher = publisher;

@@ -1,22 +1,22 @@
 package io.beacon.snapshot;
 
-import io.beacon.protocol.codec.WatchCheckpointsDecoder;
-import io.beacon.protocol.codec.CopyCheckpointDecoder;
-import io.beacon.protocol.codec.CheckpointStoredEncoder;
-import java.io.IOException;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CheckpointListEncoder;
+import io.beacon.protocol.codec.CheckpointStoredEncoder;
+import io.beacon.protocol.codec.CopyCheckpointDecoder;
 import io.beacon.protocol.codec.DeleteCheckpointDecoder;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.StoreCheckpointDecoder;
+import io.beacon.protocol.codec.WatchCheckpointsDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;

@@ -1,7 +1,7 @@
 package io.beacon.snapshot;
 
-import io.beacon.protocol.codec.StoreCheckpointDecoder;
 import io.beacon.matching.SnapshotException;
+import io.beacon.protocol.codec.StoreCheckpointDecoder;
 import io.beacon.runtime.Connection;
 import java.io.IOException;
 import java.util.ArrayDeque;

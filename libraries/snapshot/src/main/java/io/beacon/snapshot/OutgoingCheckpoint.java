@@ -1,7 +1,7 @@
 package io.beacon.snapshot;
 
-import io.beacon.protocol.codec.StoreCheckpointEncoder;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.StoreCheckpointEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;

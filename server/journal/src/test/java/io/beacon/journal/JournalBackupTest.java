@@ -3,10 +3,9 @@ package io.beacon.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.beacon.snapshot.CheckpointSettings;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.journal.backup.JournalBackup;
@@ -20,6 +19,7 @@ import io.beacon.journal.storage.StorageLoader;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.snapshot.CheckpointSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -442,8 +442,8 @@ class JournalBackupTest {
     private void startCheckpointServers(Catalog catalog) {
         for (Member member : catalog.getMembers(Role.JOURNAL)) {
             NettyEnvironment environment = environments.get(member.index());
-            environment.execute(
-                    () -> new CheckpointService(catalog, member, CheckpointSettings.createDefault()).start(environment));
+            environment.execute(() ->
+                    new CheckpointService(catalog, member, CheckpointSettings.createDefault()).start(environment));
         }
     }
 

@@ -1,8 +1,8 @@
 package io.beacon.node;
 
-import io.beacon.journal.CheckpointService;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
+import io.beacon.journal.CheckpointService;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.journal.archive.ArchiveDirectories;

@@ -1,7 +1,7 @@
 package io.beacon.partition;
 
-import io.beacon.partition.context.PartitionContext;
 import io.beacon.matching.PageAllocator;
+import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.HostedPair;
 import io.beacon.partition.lifecycle.OwnedPair;
 import io.beacon.partition.lifecycle.PageAccounting;

@@ -1,20 +1,20 @@
 package io.beacon.simulation;
 
-import org.agrona.collections.MutableLong;
-import io.beacon.journal.backup.GroupCopy;
-import java.util.LinkedHashMap;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.journal.backup.GroupCopy;
 import io.beacon.snapshot.CheckpointFiles;
 import io.beacon.snapshot.CheckpointId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Checks on the disks that a takeover's replay does not grow with the log, whichever replica of the group is lost. */
@@ -106,7 +106,9 @@ final class CheckpointCheck {
     }
 
     private static long findNewestSequence(List<CheckpointId> checkpoints) {
-        return checkpoints.isEmpty() ? 0 : checkpoints.get(checkpoints.size() - 1).appliedSequence();
+        return checkpoints.isEmpty()
+                ? 0
+                : checkpoints.get(checkpoints.size() - 1).appliedSequence();
     }
 
     /** Returns the highest sequence such that two disks have a checkpoint at or after it, or 0. */

@@ -1,8 +1,8 @@
 package io.beacon.simulation;
 
-import io.beacon.protocol.codec.CopyCheckpointDecoder;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CopyCheckpointDecoder;
 import io.beacon.protocol.codec.DisconnectDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.MigrationAcceptedDecoder;

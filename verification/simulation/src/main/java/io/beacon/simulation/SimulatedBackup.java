@@ -14,7 +14,6 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.snapshot.CheckpointFiles;
 import io.beacon.snapshot.CheckpointId;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

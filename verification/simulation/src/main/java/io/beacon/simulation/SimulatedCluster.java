@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import io.beacon.journal.CheckpointService;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
@@ -13,6 +12,7 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.feed.FeedNode;
 import io.beacon.gateway.Gateway;
 import io.beacon.gateway.GatewayShard;
+import io.beacon.journal.CheckpointService;
 import io.beacon.journal.JournalNode;
 import io.beacon.partition.MigrationObserver;
 import io.beacon.partition.PartitionNode;

@@ -1,10 +1,10 @@
 package io.beacon.simulation;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.simulatedruntime.SimulatedDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

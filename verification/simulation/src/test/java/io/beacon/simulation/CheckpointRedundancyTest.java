@@ -48,7 +48,8 @@ class CheckpointRedundancyTest extends JournalRollbackFixture {
     @Test
     void shouldNotBeReadyWhileACheckpointCannotBeCopied() {
         Member holder = listHolders().get(0);
-        List<Member> others = run.journals.stream().filter(replica -> !replica.equals(holder)).toList();
+        List<Member> others =
+                run.journals.stream().filter(replica -> !replica.equals(holder)).toList();
         run.cluster.getDisk(holder).breakFile(getPath(getNewest(holder)));
 
         restartWithoutCheckpoints(others.subList(0, 1));
@@ -56,7 +57,8 @@ class CheckpointRedundancyTest extends JournalRollbackFixture {
         restartWithoutCheckpoints(others.subList(1, 2));
         run.world.runFor(10 * SECOND);
 
-        assertThat(run.simulation.findClusterProblem()).contains("reduced redundancy: it has not copied the checkpoints");
+        assertThat(run.simulation.findClusterProblem())
+                .contains("reduced redundancy: it has not copied the checkpoints");
 
         run.injectFault(holder, NodeFault.KILL, SECOND); // Its audit finds that the file is unreadable.
         run.world.runFor(5 * SECOND);
@@ -123,7 +125,8 @@ class CheckpointRedundancyTest extends JournalRollbackFixture {
         assertStopped();
         acceptLoss();
         appendEntries(newEntryCount);
-        List<Member> others = run.journals.stream().filter(replica -> !replica.equals(holder)).toList();
+        List<Member> others =
+                run.journals.stream().filter(replica -> !replica.equals(holder)).toList();
         AtomicInteger copyCount = run.countSends(others.get(0), CopyCheckpointDecoder.TEMPLATE_ID);
 
         restartWithoutCheckpoints(run.journals);
@@ -139,7 +142,9 @@ class CheckpointRedundancyTest extends JournalRollbackFixture {
             assertThat(check.listCheckpoints(replica, pair)).doesNotContain(discarded);
         }
         CheckpointFiles backupFiles = new CheckpointFiles(backup.disk.openDisk());
-        assertThat(backupFiles.listCheckpointsByPairId().get(PAIR_ID)).hasSize(1).doesNotContain(discarded);
+        assertThat(backupFiles.listCheckpointsByPairId().get(PAIR_ID))
+                .hasSize(1)
+                .doesNotContain(discarded);
         backupFiles.copyFile(saved, discarded);
         assertThat(backup.restoreCheckpoints(logs).get(PAIR_ID)).hasSize(1).doesNotContain(discarded);
     }

@@ -1,6 +1,5 @@
 package io.beacon.journal.backup;
 
-import io.beacon.protocol.EntryMark;
 import io.beacon.journal.JournalSettings;
 import io.beacon.journal.archive.ArchiveRange;
 import io.beacon.journal.archive.ArchiveReader;
@@ -8,6 +7,7 @@ import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.JournalFiles.DamageException;
 import io.beacon.journal.storage.PairLog;
 import io.beacon.journal.storage.ReplicaState;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Records;
 import io.beacon.replay.LogReader;
 import java.io.IOException;

@@ -2,14 +2,9 @@ package io.beacon.journal.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HexFormat;
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.nio.ByteBuffer;
-import io.beacon.snapshot.CheckpointFiles;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterMarkers;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
 import io.beacon.journal.archive.ArchiveDirectories;
@@ -18,13 +13,18 @@ import io.beacon.replay.LogReader;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.snapshot.CheckpointFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -182,7 +182,8 @@ public final class JournalBackup {
                 .orElseThrow();
         JournalFiles files = new JournalFiles(new ReadOnlyDisk(directory.resolve(origin.getName())), origin.index());
         GroupCopy copy = new GroupCopy(files, manifest.lastFileId());
-        // An interrupted mirror can have the manifest of one backup, and the files of an older one from the same member.
+        // An interrupted mirror can have the manifest of one backup, and the files of an older one from the same
+        // member.
         String expectedDigest = manifest.lastFileSha256();
         if (expectedDigest != null
                 && !expectedDigest.equals(computeSha256(files.readWholeArchive(manifest.lastFileId())))) {

@@ -1,8 +1,5 @@
 package io.beacon.journal.backup;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.beacon.snapshot.CheckpointFiles;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Member;
@@ -13,6 +10,7 @@ import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.Marker;
 import io.beacon.journal.storage.SegmentFormat;
 import io.beacon.runtime.disk.FileDisk;
+import io.beacon.snapshot.CheckpointFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -20,6 +18,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates the journals of stopped replicas from a {@link JournalBackup}. Blocking. */
 public final class JournalRestore {

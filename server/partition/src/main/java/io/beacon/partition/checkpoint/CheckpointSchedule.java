@@ -1,10 +1,10 @@
 package io.beacon.partition.checkpoint;
 
-import io.beacon.snapshot.CheckpointLosses;
 import io.beacon.matching.Snapshot;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.runtime.Environment;
+import io.beacon.snapshot.CheckpointLosses;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

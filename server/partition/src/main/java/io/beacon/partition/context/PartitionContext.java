@@ -1,6 +1,5 @@
 package io.beacon.partition.context;
 
-import io.beacon.snapshot.CheckpointLosses;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.LossReporter;
@@ -21,6 +20,7 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RunClock;
 import io.beacon.snapshot.CheckpointClient;
+import io.beacon.snapshot.CheckpointLosses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

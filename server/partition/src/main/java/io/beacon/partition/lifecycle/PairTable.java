@@ -1,6 +1,5 @@
 package io.beacon.partition.lifecycle;
 
-import java.util.Optional;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;

@@ -1,0 +1,46 @@
+# Checkpoints in the redundancy
+
+## Problem
+
+Checkpoints were treated as a cache. A restore, or the replacement of a group's three disks in turn, left none while `status` said ready. After 19M entries, a takeover
+went from 0.17 s to 13 s. The owner did not store another, because it counted only the work since the checkpoint that it believed to exist.
+
+## Who restores a lost copy
+
+Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Store all three copies | Adds half to the owner's upload for every checkpoint, and three replacements still lose them all. |
+| The owner stores again whenever a copy is missing | Needs no verification. But each replacement freezes and encodes two thirds of all books on the order path, and the older checkpoints are lost, which feeds need for a day of statistics. |
+| Every replica copies every checkpoint | A hot pair stores one every 2 s, so the replicas' links would carry a third copy all the time. |
+| The coordinator compares the lists | Another leader's task, and no repair without a leader. |
+| A replica copies what only one peer has, and the owner stores only what no replica has (chosen) | No transfer in normal operation, apart from one backfill of older checkpoints for each pair and replica. |
+
+All parties use one subscription, `WatchCheckpoints`, so an idle pair costs nothing after the first inventory. A stopped peer's last inventory still counts. Otherwise
+each restart would copy two thirds of the checkpoints while the group has only two replicas.
+
+## What identifies a checkpoint
+
+The plan was to compare a checkpoint with the log's state hashes. The log has none: only a migration's probes exchange them. What a checkpoint does have is the
+sequence and timestamp of its last entry, which [identify a history](lost-entries.md) everywhere else. So a replica asks the journal for that entry before it lists a copy,
+and a backup and a restore look it up in the copied files. One test covers another cluster, a discarded history and a checkpoint beyond the backup's end. The file format is unchanged.
+
+That test does not find a state that was already wrong when it was encoded. A hash in the log would, but it needs an entry type in the matching rules, a way for the
+owner to learn the hash at a sequence that its standby chose, and a hash function that never changes within a rules version. It was not built.
+
+## When the status reports an absence
+
+A limit on the replay alone does not work: a pair at 200,000 commands/s passes 13 intervals between two stores. The owner therefore reports a pair only beyond four intervals
+and with a cause: the newest checkpoint of the group has disappeared, the last store has failed, or the pair arrived without any.
+
+## Backup
+
+The checkpoints are downloaded before the archive files. After them, a first backup of days would find only checkpoints beyond its end. Each run takes only the newest,
+and the earlier runs' are thinned, so a first backup costs one copy of the live state.
+
+## What failed
+
+- A replica published its inventory every 250 ms, also after a repair. The next replacement within that time looked like a loss to the owner, which stored a needless checkpoint.
+  A repaired copy is now published at once.
+- A first draft listed all checkpoints at the start of a backup. A hot pair would have replaced its own before their turn, so each pair is listed when it is fetched.
