@@ -7,6 +7,7 @@ import time
 import protocol as p
 from client import Client, Environment, Trader
 from connection import BinaryConnection
+from text_identifiers import encode_texts
 from workload import MID_PRICE
 
 MAX_QUOTE_AMOUNT = 200 * MID_PRICE
@@ -42,6 +43,7 @@ class BinaryTrader(Trader):
         self.cursors, self.replay_nanos = {}, None
         # Otherwise a resume omits the pairs without a received outcome, and the gateway has to find their commands.
         self.complete_cursors = self.random.random() < 0.5
+        self.workload.text_fraction = self.options.text_fraction
 
     def start_connection(self):
         self.replay_nanos = self.draw_replay_nanos()
@@ -69,7 +71,7 @@ class BinaryTrader(Trader):
         if self.complete_cursors:
             self.cursors.setdefault(command.pair_id, 0)
         self.add_unresolved(request_sequence)
-        self.connection.send_frame(p.encode_command(request_sequence, command))
+        self.connection.send_frame(p.encode_command(request_sequence, *encode_texts(command, self.workload.draw_texts(command))))
 
     def handle_message(self, message):
         template_id, block, rest = p.split_frame(message)

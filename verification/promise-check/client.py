@@ -30,7 +30,7 @@ ALL_PAIRS_FRACTION, MAX_MEAN_PAIR_COUNT = 0.3, 20
 # `pairs` are those of `all_pairs` that the client trades or follows.
 Environment = namedtuple("Environment", "addresses tls_context pairs all_pairs random load_end end")
 # `max_absence_seconds` applies to sessions without cancel-on-disconnect.
-TraderOptions = namedtuple("TraderOptions", "commands_per_second max_flood_count max_absence_seconds frequent_deadlines")
+TraderOptions = namedtuple("TraderOptions", "commands_per_second max_flood_count max_absence_seconds frequent_deadlines text_fraction")
 
 
 class Client:

@@ -103,7 +103,7 @@ def iterate_events(streams: Streams, pair_id: int, ack_times: list[AckTime], ses
             rules_version = outcome.side
         elif kind == (p.CONTROL, p.GATEWAY_LOST):
             last_loss_skips_grace = skips_grace_periods(outcome, rules_version)
-        elif outcome.session_id in session_ids:
+        elif outcome.session_id in session_ids and not p.is_continuation(outcome):
             earliest_time = send_times[bisect_left(sequences, outcome.sequence + 1)]
             receive_time = receive_times[bisect_left(sequences, outcome.sequence)]
             latest_time = min(receive_time, streams.find_delivery_time(pair_id, outcome.sequence))
@@ -154,7 +154,7 @@ def list_grace_periods(events: list[Event], grace_seconds: float) -> list[Period
             is_connected = False
             periods.append(Period(event, grace_seconds))
         if generation > accepted_generation and shows_acceptance(event, abandoned_generations):
-            accepted_generation, is_connected = generation, outcome.cancel_on_disconnect == 1
+            accepted_generation, is_connected = generation, p.has_cancel_on_disconnect(outcome)
             if periods and not periods[-1].stop:
                 periods[-1].stop = event
                 if not is_connected:

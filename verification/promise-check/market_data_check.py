@@ -94,13 +94,13 @@ class StreamBook:
         kind = outcome.outcome_type, outcome.entry_type
         if self.rules_version >= 5 and kind in ((p.CONTROL, p.SESSION_FENCE), (p.CONTROL, p.SESSION_END)):
             has_ended = previous_head.request_sequence & p.MAX_COUNTER == p.MAX_COUNTER
-            return self.deadlines.apply_login_entry(outcome, previous_head.request_sequence, previous_head.cancel_on_disconnect == 1 and not has_ended,
+            return self.deadlines.apply_login_entry(outcome, previous_head.request_sequence, p.has_cancel_on_disconnect(previous_head) and not has_ended,
                                                     outcome.session_id in self.acknowledged_session_ids)
         if self.rules_version >= 5 and kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST):
             return self.last_loss_skips_grace or self.deadlines.start_deadline(
                 outcome.session_id, outcome.request_sequence, outcome.timestamp_nanos, True)
         if kind == (p.CONTROL, p.SESSION_FENCE):
-            return self.deadlines.apply_fence(outcome, previous_head.request_sequence, previous_head.cancel_on_disconnect == 1)
+            return self.deadlines.apply_fence(outcome, previous_head.request_sequence, p.has_cancel_on_disconnect(previous_head))
         if kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST) or kind == (p.CONTROL, p.SESSION_END) and outcome.cancel_on_disconnect == 1:
             return self.deadlines.end_login(outcome.session_id, outcome.request_sequence, outcome)
         return kind == (p.CONTROL, p.REVOKE_SESSION)

@@ -11,6 +11,7 @@ from price_band import BandReference
 from protocol import Outcome
 from rejection import Rejection, require_condition
 from scans import MAX_STEP_COUNT, ScanScheduler
+from text_identifiers import NO_TEXTS, create_continuations
 
 (INVALID_ENTRY_TYPE, PAIR_NOT_CONFIGURED, PAIR_HALTED, PAIR_CANCEL_ONLY, INVALID_SIDE, INVALID_ORDER_TYPE,
  INVALID_SELF_TRADE_PREVENTION, INVALID_CLIENT_ORDER_ID, INVALID_PRICE, INVALID_QUANTITY, NOTIONAL_OVERFLOW,
@@ -61,6 +62,7 @@ class Order:
     pending_cancellation: tuple = ()  # Its reason and entryType.
     cancellation_rank: tuple[int, bool, bool] = 0, False, False
     listing_session_id: int = 0  # The session that has a pending OPEN_ORDER.
+    text: str = ""
 
     @property
     def remaining_quantity(self):
@@ -84,16 +86,16 @@ class Matcher:
         self.account_orders = defaultdict(dict)  # accountId: {orderId: Order}, in the order of entering the book
         self.client_orders = {}  # (accountId, clientOrderId): Order
         self.books = {p.BUY: [], p.SELL: []}  # (priority, Order), best last
-        self.entry, self.outcomes = None, []
+        self.entry, self.texts, self.outcomes = None, NO_TEXTS, []
         self.scans = ScanScheduler(
             self.account_orders.__getitem__,
             lambda account_id, order_id: self.emit_pending_reports(self.account_orders[account_id][order_id]))
         self.funds = Funds(lambda account_id: self.scans.run_scan_while(account_id, lambda: True, lambda: True))
         self.deadlines, self.uncross, self.auction_end_nanos = Deadlines(), Uncross(self), 0
 
-    def apply_entry(self, entry, entry_sequence):
-        """Returns the entry's outcomes."""
-        self.entry, self.entry_sequence, self.outcomes = entry, entry_sequence, []
+    def apply_entry(self, entry, entry_sequence, texts=NO_TEXTS):
+        """Returns the entry's outcomes. `texts` are those of its continuations."""
+        self.entry, self.entry_sequence, self.texts, self.outcomes = entry, entry_sequence, texts, []
         self.scans.start_entry(has_step_limit=self.rules_version >= 2)
         if entry.entry_type in SESSION_ENTRY_TYPES:
             self.apply_session_entry(entry)
@@ -101,8 +103,19 @@ class Matcher:
             self.apply_control_entry(entry)
         return self.outcomes
 
-    def emit_outcome(self, template, is_chained, **fields):
+    def emit_continuations(self, session_id: int, texts: tuple[str, ...]) -> int:
+        """Returns the sequence of the last one, or 0."""
+        session, last_sequence = self.sessions[session_id], 0
+        for continuation in create_continuations(texts) if any(texts) else ():
+            self.emit_outcome(continuation, False, entry_type=p.CONTINUATION, session_id=session_id, account_id=session.account_id,
+                              gateway_id=session.gateway_id, previous_session_sequence=last_sequence or session.chain_end)
+            last_sequence = self.sequence
+        return last_sequence
+
+    def emit_outcome(self, template, is_chained, continuation_sequence=0, **fields):
         self.sequence += 1
+        if continuation_sequence:
+            fields["cancel_on_disconnect"] = template.cancel_on_disconnect + 2 * (self.sequence - continuation_sequence)
         self.record_timestamp()
         if is_chained:
             session = self.sessions[fields.get("session_id", template.session_id)]
@@ -122,12 +135,14 @@ class Matcher:
         else:
             self.highest_nanos = self.entry.timestamp_nanos
 
-    def emit_ack(self, **fields):
-        self.emit_outcome(self.entry, True, outcome_type=p.ACCEPTED, **fields)
+    def emit_ack(self, texts=None, outcome_type=p.ACCEPTED, **fields):
+        continuation_sequence = self.emit_continuations(self.entry.session_id, texts or self.texts)
+        self.emit_outcome(self.entry, True, continuation_sequence, outcome_type=outcome_type, **fields)
 
-    def emit_report(self, outcome_type, order, placement, session_id=None, **overrides):
+    def emit_report(self, outcome_type, order, placement, session_id=None, continuation_sequence=0, **overrides):
         session_id = order.session_id if session_id is None else session_id
-        self.emit_outcome(Outcome(), True, outcome_type=outcome_type, placement=placement, session_id=session_id,
+        continuation_sequence = continuation_sequence or self.emit_continuations(session_id, (order.text,))
+        self.emit_outcome(Outcome(), True, continuation_sequence, outcome_type=outcome_type, placement=placement, session_id=session_id,
                           account_id=order.account_id, gateway_id=self.sessions[session_id].gateway_id,
                           **order.get_fields(**overrides))
 
@@ -292,7 +307,7 @@ class Matcher:
                     self.emit_preceding_reports(entry, session.account_id)
                     self.apply_command(entry, session.account_id)
             except Rejection as rejection:
-                self.emit_outcome(entry, True, outcome_type=p.REJECTED, reason=rejection.args[0])
+                self.emit_ack(outcome_type=p.REJECTED, reason=rejection.args[0])
 
     def emit_pending_reports(self, order):
         """Returns whether the order is still open. `order` may be None."""
@@ -353,7 +368,9 @@ class Matcher:
 
     def find_order(self, account_id, client_order_id):
         require_condition((account_id, client_order_id) in self.client_orders, UNKNOWN_ORDER)
-        return self.client_orders[account_id, client_order_id]
+        order = self.client_orders[account_id, client_order_id]
+        require_condition(self.texts[0] in ("", order.text), UNKNOWN_ORDER)
+        return order
 
     def is_scoped(self, entry):
         return entry.side and self.rules_version >= 3
@@ -461,7 +478,8 @@ class Matcher:
             require_condition(not self.is_book_full(), BOOK_FULL)
         crosses, band = self.check_crossing(entry.side, entry.price, entry.order_type)
         order = Order(self.entry_sequence, entry.session_id, account_id, entry.client_order_id, entry.side,
-                      entry.order_type, entry.self_trade_prevention, entry.price, entry.quantity, quote_amount=entry.related_id)
+                      entry.order_type, entry.self_trade_prevention, entry.price, entry.quantity, quote_amount=entry.related_id,
+                      text=self.texts[0])
         rests = can_rest and not crosses
         self.emit_ack(order_id=order.order_id, remaining_quantity=order.quantity, placement=int(rests))
         if rests:
@@ -521,16 +539,17 @@ class Matcher:
         maker.filled_quantity += quantity
         taker.filled_quantity += quantity
         fees = self.funds.settle_trade(maker, taker, price, quantity, self.rules_version)
-        for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
+        maker_sequence, taker_sequence = (self.emit_continuations(order.session_id, (order.text,)) for order in (maker, taker))
+        for order, other, placement, continuation_sequence in ((maker, taker, 1, maker_sequence), (taker, maker, 0, taker_sequence)):
             self.emit_report(p.FILL, order, placement, price=price, quantity=quantity, related_id=other.order_id, reason=reason,
-                             request_sequence=fees[order.order_id])
+                             request_sequence=fees[order.order_id], continuation_sequence=continuation_sequence)
         if not maker.remaining_quantity:
             self.remove_order(maker)
 
     def cancel_order(self, entry, account_id):
         order = self.find_order_to_change(entry, account_id)
         self.remove_order(order)
-        self.emit_ack(placement=1, related_id=self.get_unscoped_related_id(entry), **order.get_fields(remaining_quantity=0))
+        self.emit_ack((order.text,), placement=1, related_id=self.get_unscoped_related_id(entry), **order.get_fields(remaining_quantity=0))
         if order.session_id != entry.session_id:
             self.emit_report(p.CANCELLED, order, 1, reason=REQUESTED, remaining_quantity=0)
 
@@ -550,8 +569,10 @@ class Matcher:
             self.client_orders[account_id, new_id] = self.client_orders.pop((account_id, order.client_order_id))
         else:
             self.remove_order(order)
+        ack_texts = order.text, self.texts[1]
+        order.text = self.texts[1] or (order.text if new_id == order.client_order_id else "")
         order.client_order_id, order.price, order.quantity = new_id, entry.price, entry.quantity
-        self.emit_ack(placement=int(not crosses), related_id=related_id,
+        self.emit_ack(ack_texts, placement=int(not crosses), related_id=related_id,
                       **order.get_fields(client_order_id=entry.client_order_id))
         if order.session_id != entry.session_id:
             self.emit_report(p.REPLACED, order, int(not crosses), related_id=entry.client_order_id)

@@ -9,7 +9,7 @@ REPLAY_SINCE, SUBSCRIBE_DROP_COPY, DROP_COPY_POSITION = 7, 33, 34
 (NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS, SESSION_LOGIN, SESSION_FENCE, SESSION_END, GATEWAY_LOST,
  EPOCH_START, SEAL, PAIR_CONFIGURATION, TRADING_STATUS, CANCEL_ACCOUNT, REVOKE_SESSION, CONTINUE_SCANS,
  TRADING_RULES, DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION, SESSION_USE, GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS,
- RECONCILE_FUNDS, FUNDS_RULES, SESSION_TIMEOUT, UNCROSS, CANCEL_ALL_AFTER) = range(1, 30)
+ RECONCILE_FUNDS, FUNDS_RULES, SESSION_TIMEOUT, UNCROSS, CANCEL_ALL_AFTER, CONTINUATION) = range(1, 31)
 FUNDS_COMMAND_TYPES = range(GRANT_FUNDS, FUNDS_RULES)
 ACCEPTED, REJECTED, CONTROL, SESSION_SUPERSEDED, FILL, CANCELLED, RESTED, REPLACED, OPEN_ORDER = range(1, 10)
 BUY, SELL = 1, 2
@@ -32,7 +32,7 @@ REASON_NAMES = (
     "KEY_REVOKED PAIR_DELISTED PRICE_BAND PRICE_INCREMENT QUANTITY_INCREMENT REPORTS_PENDING ACCOUNT_DISABLED "
     "INSUFFICIENT_FUNDS MIN_NOTIONAL INVALID_AMOUNT INVALID_ACCOUNT FUNDS_CHECK_OFF FUNDS_NOT_RECONCILED FUNDS_OVERFLOW "
     "INVALID_TRANSFER_NUMBER TRANSFER_EXPIRED TRANSFER_MISMATCH HISTORY_MISMATCH PAIR_OPEN AUCTION PAIR_AUCTION "
-    "PAIR_UNCROSSING INVALID_TIMEOUT CANCEL_ALL_AFTER").split()
+    "PAIR_UNCROSSING INVALID_TIMEOUT CANCEL_ALL_AFTER INVALID_CONTINUATION").split()
 
 OUTCOME = struct.Struct("<8B3i12q")
 Outcome = namedtuple("Outcome", (
@@ -74,6 +74,15 @@ class Pair(namedtuple("Pair", "pair_id symbol tick_size lot_size")):
         return Decimal(text) / Decimal(self.lot_size)
 
 
+def is_continuation(outcome: Outcome) -> bool:
+    return outcome.entry_type == CONTINUATION and outcome.outcome_type == CONTROL
+
+
+def has_cancel_on_disconnect(outcome: Outcome) -> bool:
+    """The byte's other bits are the distance to the outcome's last continuation."""
+    return bool(outcome.cancel_on_disconnect & 1)
+
+
 def encode_frame(template_id, block=b"", rest=b""):
     return struct.pack("<4H", len(block), template_id, 1, 0) + block + rest
 
@@ -97,12 +106,12 @@ def decode_group(data):
     return [data[4 + index * element_length:4 + (index + 1) * element_length] for index in range(count)]
 
 
-def encode_command(request_sequence, command):
+def encode_command(request_sequence, command, strings=b""):
     fields = dict(command.fields, entry_type=command.entry_type)
     is_quote_market = fields.get("order_type") == QUOTE_MARKET
     template_id = QUOTE_MARKET_ORDER if is_quote_market else COMMAND_TEMPLATE_IDS.get(command.entry_type, FUNDS_COMMAND)
     _, layout, names = COMMANDS[template_id]
-    return encode_frame(template_id, struct.pack(layout, request_sequence, command.pair_id, *map(fields.get, names)))
+    return encode_frame(template_id, struct.pack(layout, request_sequence, command.pair_id, *map(fields.get, names)), strings)
 
 
 def decode_command(template_id, block):

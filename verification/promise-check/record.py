@@ -62,6 +62,8 @@ def parse_arguments():
                         help="how long a session without cancel-on-disconnect may stay disconnected")
     parser.add_argument("--frequent-deadlines", action="store_true",
                         help="more sessions have a grace period, reconnect often and abandon logins, and timeouts are frequent")
+    parser.add_argument("--text-fraction", type=float, default=0,
+                        help="the share of the binary sessions' identifiers that are text; needs feature level 4")
     parser.add_argument("--duration-seconds", type=float, default=30)
     parser.add_argument("--stop-file", type=Path, help="the load ends early once this file exists")
     parser.add_argument("--until-complete", "--until-idle", action="store_true",

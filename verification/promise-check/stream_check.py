@@ -9,10 +9,13 @@ import protocol as p
 from findings import Findings
 from matcher import DELISTED, Matcher
 from recording import RECEIVED
+from text_identifiers import NO_TEXTS, find_texts
 
 UNCHAINED_TYPES = (p.CONTROL, p.SESSION_SUPERSEDED)
 SETTING_TYPES = (p.PAIR_CONFIGURATION, p.TRADING_STATUS, p.TRADING_RULES, p.FUNDS_RULES)
 SEQUENCE_OFFSET = 68
+# From an outcome to its first continuation.
+MAX_CONTINUATION_DISTANCE = 3
 TICK_NANOS = 100_000_000
 # The trading time for which a CONTINUE_SCANS, SESSION_TIMEOUT or UNCROSS may be due.
 DUE_ENTRY_TIMEOUT_SECONDS = 2
@@ -51,6 +54,12 @@ class Streams:
     def find_outcome(self, pair_id, sequence):
         data = self.get_outcome_bytes(pair_id, sequence)
         return p.decode_outcome(data) if data else None
+
+    def find_texts(self, pair_id: int, outcome: p.Outcome) -> tuple[str, ...]:
+        if outcome.cancel_on_disconnect <= 1:
+            return NO_TEXTS
+        sequences = range(outcome.sequence - MAX_CONTINUATION_DISTANCE, outcome.sequence)
+        return find_texts(outcome, (self.find_outcome(pair_id, sequence) for sequence in sequences))
 
     def iterate_outcomes(self, pair_id):
         return map(p.Outcome._make, p.OUTCOME.iter_unpack(self.data[pair_id]))
@@ -178,7 +187,7 @@ class Streams:
 
 
 def recover_entry(head):
-    entry = p.Outcome(*head[:5], 0, 0, 0, *head[8:17])
+    entry = p.Outcome(*head[:4], int(p.has_cancel_on_disconnect(head)), 0, 0, 0, *head[8:17])
     if head.outcome_type == p.SESSION_SUPERSEDED:
         # The outcome omits the entry's requestSequence. Every value of an earlier generation has the same effect.
         return entry._replace(request_sequence=head.request_sequence - 1)
@@ -219,7 +228,7 @@ def check_matching(streams, pair_id, findings):
         (p.CONTINUE_SCANS, "stalled_scan"), (p.SESSION_TIMEOUT, "late_timeout"), (p.UNCROSS, "stalled_uncross")))
     for entry_sequence, group in groupby(streams.iterate_outcomes(pair_id), attrgetter("entry_sequence")):
         outcomes = list(group)
-        head = next((outcome for outcome in outcomes if outcome.outcome_type in p.HEAD_TYPES), None)
+        head = next((outcome for outcome in outcomes if outcome.outcome_type in p.HEAD_TYPES and not p.is_continuation(outcome)), None)
         is_last_entry = outcomes[-1].sequence == last_sequence  # The recording may end within its outcomes.
         if not head and is_last_entry:
             return
@@ -227,7 +236,7 @@ def check_matching(streams, pair_id, findings):
         if head and head.entry_type == p.EPOCH_START and matcher.uncross.is_running:
             findings.counts["uncross.handoffs" if head.request_sequence & 0xFFFFFFFF else "uncross.takeovers"] += 1
         if head and entry_sequence > matcher.entry_sequence:
-            expected = matcher.apply_entry(recover_entry(head), entry_sequence)
+            expected = matcher.apply_entry(recover_entry(head), entry_sequence, streams.find_texts(pair_id, head))
         for outcome, expected_outcome in zip_longest(outcomes, expected[:len(outcomes)] if is_last_entry else expected):
             if outcome != expected_outcome:
                 findings.report_violation("matching", f"{pair_id=} {outcome} expected {expected_outcome}")
@@ -236,7 +245,7 @@ def check_matching(streams, pair_id, findings):
         if head.entry_type == p.CONTINUE_SCANS:
             findings.counts.update(scan_entries=1, scan_entry_reports=len(outcomes) - 1)
         elif head is not outcomes[0]:
-            findings.counts["reports_before_ack"] += head.sequence - outcomes[0].sequence
+            findings.counts["reports_before_ack"] += sum(not p.is_continuation(outcome) for outcome in outcomes[:outcomes.index(head)])
         if head.entry_type == p.SESSION_TIMEOUT and head.price > head.timestamp_nanos:
             findings.report_violation("early_timeout", f"{pair_id=} {head}")
         scan_check.add_entry(head, bool(matcher.scans.queued_account_ids) or matcher.is_emptying_book())

@@ -29,8 +29,11 @@ class WebSocketSessionCheck(NumberedSessionCheck):
         message = json.loads(text)
         if message["type"] in websocket.OUTCOME_TYPES:
             pair = self.pairs[message["symbol"]]
-            self.add_report(pair.pair_id, message["partition_id"], websocket.decode_epoch(message["epoch"]),
-                            websocket.decode_outcome(message, pair, self.session))
+            outcome = websocket.decode_outcome(message, pair, self.session)
+            if published := self.streams.find_outcome(pair.pair_id, outcome.sequence):
+                # This protocol omits the distance to a continuation.
+                outcome = outcome._replace(cancel_on_disconnect=outcome.cancel_on_disconnect | published.cancel_on_disconnect & ~1)
+            self.add_report(pair.pair_id, message["partition_id"], websocket.decode_epoch(message["epoch"]), outcome)
         elif message["type"] == "refused":
             self.add_refusal(websocket.compute_request_sequence(message["generation"], message["request_id"]),
                              message["code"], message["retryable"])

@@ -2,6 +2,7 @@
 from collections import defaultdict, deque, namedtuple
 
 import protocol as p
+from text_identifiers import ID_NAMES, compute_number, draw_text
 
 MID_PRICE = 1_000_000
 # A ladder is a series of passive orders, enough for a scan of several entries. Commands that start and meet scans follow it.
@@ -16,6 +17,8 @@ OUTLIER_FRACTION, OUTLIER_PRICE_OFFSETS, MAX_OUTLIER_QUANTITY = 0.02, range(-400
 CANCEL_TIMEOUTS_MILLIS = (0, 1, 50, 300, 1000, 3000, 8000)
 # With `frequent_deadlines`, this share of the commands are additional timeouts.
 FREQUENT_TIMEOUT_FRACTION, FREQUENT_TIMEOUTS_MILLIS = 0.02, range(20, 1500)
+# The other commands name an order that has a text by its number.
+SENT_TEXT_FRACTION = 0.9
 KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
 
 
@@ -26,6 +29,7 @@ class Workload:
         self.visited_pair_ids = deque()  # The pair of each next command, before the session returns to `pair_ids`.
         self.ladder_pair_id = self.ladder_command_count = 0  # The count is that of the remaining commands.
         self.ladder_offsets = LADDER_PRICE_OFFSETS
+        self.text_fraction, self.texts_by_number = 0, {}
 
     def start_ladder(self):
         self.ladder_pair_id = self.random.choice(self.pair_ids)
@@ -36,7 +40,16 @@ class Workload:
         self.visited_pair_ids.extend([pair_id] * self.random.choice(VISIT_COMMAND_COUNTS))
 
     def draw_id(self):
+        if self.text_fraction and self.random.random() < self.text_fraction:
+            text = draw_text(self.random)
+            self.texts_by_number[number := compute_number(text)] = text
+            return number
         return self.random.getrandbits(62) + 1
+
+    def draw_texts(self, command: p.Command) -> tuple[str, ...]:
+        """Returns the texts with which `command` names its order and its new identifier."""
+        texts = (self.texts_by_number.get(command.fields.get(name), "") for name in ID_NAMES)
+        return tuple(text if text and self.random.random() < SENT_TEXT_FRACTION else "" for text in texts)
 
     def draw_amounts(self, side, offsets=range(-8, 21)):
         offset = self.random.choice(offsets) * (-1 if side == p.BUY else 1)
