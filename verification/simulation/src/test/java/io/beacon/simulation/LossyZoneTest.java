@@ -46,6 +46,20 @@ class LossyZoneTest {
         }
     }
 
+    /** A gap from the coordinator's own zone, as on a busy machine, hides the evidence for its resignation. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void shouldKeepHealthyOwnersWhileThePartitionOfTheLossyZonePausesToo(long seed) {
+        startTrading(seed);
+        run.pausePeriodically(run.cluster.getMember(Role.PARTITION, 0), 180 * MILLISECOND, 2 * SECOND);
+        setPacketLoss((first, second) -> first == 0 && second != 0, 0.4);
+
+        long maxLatencyMillis = flows.get(1).measureMaxLatencyMillis(12 * SECOND);
+
+        assertThat(orders).isEmpty();
+        assertThat(maxLatencyMillis).isLessThan(50);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void shouldReplaceAFailedOwnerWhileTheFormerLeadersZoneLosesPackets(boolean storeAvailable) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * The coordinators report to each other which partitions' heartbeats are overdue, and which journal groups have no possible owner.
  * The nodes of one zone share its links, so only another zone's report tells a fault of those links from one of a partition.
- * A coordinator of release 0.4.0 sends no report. See journal/majority-view.md.
+ * See journal/majority-view.md.
  */
 public final class CoordinatorReports {
     /** Below TCP's shortest retransmission timeout, and long enough for another coordinator to report a real pause. */
@@ -80,6 +80,31 @@ public final class CoordinatorReports {
     /** Returns whether this zone's links delay the heartbeats of most zones, while a coordinator outside it could order every takeover. */
     public boolean isOwnZoneImpaired() {
         return ownZoneImpaired;
+    }
+
+    /**
+     * Returns whether the partition's fault may be one of this zone's links: this coordinator has recently missed heartbeats from
+     * most zones, and no node outside its zone has lost the partition too.
+     */
+    public boolean isFaultUnconfirmed(PartitionView partition) {
+        if (partition.verdict == Verdict.HEALTHY || isInOwnZone(partition)) {
+            return false;
+        }
+        long missedZoneCount = countZones(context.view.partitions.stream()
+                .filter(other -> !isInOwnZone(other)
+                        && (!context.clock.hasElapsed(other.gapNanos, EVIDENCE_MILLIS)
+                                || (other.connection == null && other.closedAfterTimeout))));
+        List<NodeView> observers = context.view.nodes.stream()
+                .filter(node -> (node.member.role() == Role.COORDINATOR || node.member.role() == Role.GATEWAY)
+                        && !isInOwnZone(node)
+                        && node.hasReportedPeers
+                        && (node.connection != null || node.closedAfterTimeout))
+                .toList();
+        return 2 * missedZoneCount > countZones(context.view.partitions.stream())
+                && observers.stream().anyMatch(node -> node.member.role() == Role.COORDINATOR)
+                && observers.stream()
+                        .noneMatch(node -> node.connection != null
+                                && node.peers.getStatus(Role.PARTITION, partition.getId()) == PeerStatus.UNREACHABLE);
     }
 
     /** The links of a partition in this zone show in the heartbeats from the other zones. */

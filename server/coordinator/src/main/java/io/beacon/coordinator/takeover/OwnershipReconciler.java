@@ -1,5 +1,6 @@
 package io.beacon.coordinator.takeover;
 
+import java.util.HashMap;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.DutyCycle;
@@ -87,7 +88,8 @@ public final class OwnershipReconciler {
     private final SuspectBatches suspectBatches;
 
     private final Set<PartitionView> roundSuspectedPartitions = new HashSet<>();
-    /** Created for the first takeover of a round. */
+    private final Map<PartitionView, Boolean> roundUnconfirmedByOwner = new HashMap<>();
+/** Created for the first takeover of a round. */
     private @Nullable PlacementPlan plan;
 
     private @Nullable PlacementPlan lastResortPlan;
@@ -129,6 +131,7 @@ public final class OwnershipReconciler {
         lastResortPlan = null;
         roundReservations = null;
         roundSuspectedPartitions.clear();
+ roundUnconfirmedByOwner.clear();
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> {
                 roundPairs = selector.selectPairs(optionalTakeovers);
@@ -174,7 +177,9 @@ public final class OwnershipReconciler {
             recovery = new Recovery(clock.getNanos());
             recoveries.put(pair, recovery);
         }
-        if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
+        if (isTakeoverProgressing(pair, recovery)
+                || (owner == null && isOwnerExpected(pair, recovery))
+                || (!working && pair.lastOwner != null && isFaultUnconfirmed(pair.lastOwner.partition))) {
             return false;
         }
         suspectBatches.removePair(pair);
@@ -191,6 +196,10 @@ public final class OwnershipReconciler {
             optionalTakeovers.recordTakeover(owner, placements.getHomePartitionId(pair));
         }
         return false;
+    }
+
+    private boolean isFaultUnconfirmed(PartitionView owner) {
+        return roundUnconfirmedByOwner.computeIfAbsent(owner, context.coordinatorReports::isFaultUnconfirmed);
     }
 
     private boolean isOrderOpen(PairView pair, Recovery recovery, PairCopy owner) {
