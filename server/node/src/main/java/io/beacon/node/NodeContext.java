@@ -1,5 +1,6 @@
 package io.beacon.node;
 
+import io.beacon.cluster.ProbeResponder;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
@@ -141,6 +142,13 @@ public final class NodeContext {
                     security.serverTls(),
                     monitor,
                     new ReadAccess(address, secrets, file.getCatalog().clusterId()));
+        }
+    }
+
+    /** Reports the stalls of this process to the coordinators. A partition starts that thread itself, with its incarnation. */
+    public void startStallReports() {
+        if (member.role() == Role.GATEWAY || member.role() == Role.JOURNAL || member.role() == Role.FEED) {
+            startEnvironment("probe", environment -> new ProbeResponder(environment, member, 0).start(getFileCatalog()));
         }
     }
 

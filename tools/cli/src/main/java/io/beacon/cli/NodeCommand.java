@@ -54,7 +54,8 @@ final class NodeCommand implements Callable<Integer> {
         NodeContext context = NodeContext.open(file, member, hooks);
         Runtime.getRuntime().addShutdownHook(new Thread(context::prepareForExit, "exit"));
         role.start(context);
-        context.startMonitoring();
+        context.startStallReports();
+ context.startMonitoring();
         return context.awaitFailure();
     }
 }

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.detection;
 
+import io.beacon.coordinator.health.Verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;

@@ -1,13 +1,15 @@
 package io.beacon.coordinator.detection;
 
+import io.beacon.coordinator.health.Verdict;
+import io.beacon.coordinator.health.ReachabilityMatrix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Execution;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
+import io.beacon.coordinator.health.ReachabilityMatrix.Column;
+import io.beacon.coordinator.health.ReachabilityMatrix.Execution;
+import io.beacon.coordinator.health.ReachabilityMatrix.Heartbeats;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PeerStatus;

@@ -4,7 +4,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.detection.CoordinatorReports;
-import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;

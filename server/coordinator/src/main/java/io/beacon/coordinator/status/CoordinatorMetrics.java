@@ -81,7 +81,8 @@ public final class CoordinatorMetrics {
                 sink.addValue(JOURNAL_VOTERS, node.ready() || node.degraded() ? 1 : 0, group);
             }
         }
-        for (ClusterStatus.PartitionStatus partition : status.partitions()) {
+        SlowMembers.collectMetrics(context, sink);
+ for (ClusterStatus.PartitionStatus partition : status.partitions()) {
             sink.addValue(UTILIZATION, partition.utilization(), partition.partitionId());
             if (partition.spare()) {
                 boolean free = partition.ready()

@@ -96,7 +96,7 @@ public final class StatusBuilder {
     }
 
     private List<String> listWarnings(List<ZoneStatus> zones) {
-        List<String> warnings = new ArrayList<>();
+        List<String> warnings = new ArrayList<>(SlowMembers.listWarnings(context));
         for (ZoneStatus zone : zones) {
             if (!zone.survivable()) {
                 warnings.add("the cluster would not survive the loss of zone " + zone.name() + ": "

@@ -9,7 +9,7 @@ import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.detection.CommitStalls;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.detection.OwnerFaults;
-import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.migration.PlacementInputs;
 import io.beacon.coordinator.migration.Placements;
 import io.beacon.coordinator.migration.StandbyPlanner;

@@ -1,7 +1,7 @@
 package io.beacon.coordinator.takeover;
 
 import io.beacon.coordinator.detection.FailureDetector;
-import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;

@@ -8,7 +8,7 @@ import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.detection.ProcessProbe;
-import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.PeerLiveness;

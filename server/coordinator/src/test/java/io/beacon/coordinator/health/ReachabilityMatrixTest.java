@@ -1,10 +1,10 @@
-package io.beacon.coordinator.detection;
+package io.beacon.coordinator.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Execution;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
+import io.beacon.coordinator.health.ReachabilityMatrix.Column;
+import io.beacon.coordinator.health.ReachabilityMatrix.Execution;
+import io.beacon.coordinator.health.ReachabilityMatrix.Heartbeats;
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,4 +1,4 @@
-package io.beacon.coordinator.detection;
+package io.beacon.coordinator.health;
 
 /** What the {@link ReachabilityMatrix} shows about one partition. */
 public enum Verdict {
@@ -19,7 +19,7 @@ public enum Verdict {
     CRASHED(0);
 
     /** How long the evidence must last. */
-    final long confirmationMillis;
+    public final long confirmationMillis;
 
     Verdict(long confirmationMillis) {
         this.confirmationMillis = confirmationMillis;

@@ -1,21 +1,21 @@
-package io.beacon.coordinator.detection;
+package io.beacon.coordinator.health;
 
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.Collections;
 import java.util.List;
 
 /** What all nodes observe of each partition at one time. The verdicts are a pure function of it. */
-record ReachabilityMatrix(List<Column> columns) {
+public record ReachabilityMatrix(List<Column> columns) {
     /** The coordinator's own observation. */
-    enum Heartbeats {
+    public enum Heartbeats {
         REGULAR,
         OVERDUE,
         TIMED_OUT,
         DISCONNECTED
     }
 
-    /** What the {@link ProcessProbe} and the partition's own stall reports show. */
-    enum Execution {
+    /** What the probes and the {@link HealthMatrix} show. */
+    public enum Execution {
         /** The process gets CPU time, so its own work causes any delay. */
         RUNNING,
         THROTTLED,
@@ -31,7 +31,7 @@ record ReachabilityMatrix(List<Column> columns) {
      * @param hearsGateway false if neither this coordinator nor the partition hears a gateway
      * @param ready false also during its grace period, in which its reachability is assumed and not observed
      */
-    record Column(
+    public record Column(
             Heartbeats heartbeats,
             boolean probeAccepted,
             List<PeerStatus> gatewayStatuses,
@@ -40,7 +40,7 @@ record ReachabilityMatrix(List<Column> columns) {
             boolean ready,
             Execution execution) {
 
-        boolean isRunning() {
+        public boolean isRunning() {
             return heartbeats == Heartbeats.REGULAR || heartbeats == Heartbeats.OVERDUE;
         }
 
@@ -56,33 +56,33 @@ record ReachabilityMatrix(List<Column> columns) {
             return 2 * countGateways(minStatus) > gatewayStatuses.size();
         }
 
-        boolean isUnreachable() {
+        public boolean isUnreachable() {
             int unreachableCount =
                     countGateways(PeerStatus.UNREACHABLE) + Collections.frequency(pingStatuses, PeerStatus.UNREACHABLE);
             return !hearsGateway || 2 * unreachableCount > gatewayStatuses.size() + pingStatuses.size();
         }
 
         /** Returns whether most gateways get no response, whatever this coordinator observes. */
-        boolean isUnresponsive() {
+        public boolean isUnresponsive() {
             return hasGatewayMajority(PeerStatus.UNRESPONSIVE);
         }
 
         /** One gateway suffices if this coordinator misses a heartbeat too. */
-        boolean isStalled() {
+        public boolean isStalled() {
             return isUnresponsive() || (heartbeats == Heartbeats.OVERDUE && countGateways(PeerStatus.UNRESPONSIVE) > 0);
         }
 
-        boolean isDelayed() {
+        public boolean isDelayed() {
             return heartbeats == Heartbeats.OVERDUE || isLate();
         }
 
-        boolean isLate() {
+        public boolean isLate() {
             return hasGatewayMajority(PeerStatus.LATE);
         }
     }
 
     /** A running partition is at fault only beside one that does better, because a takeover would not help otherwise. */
-    Verdict decideVerdict(int columnIndex) {
+    public Verdict decideVerdict(int columnIndex) {
         Column column = columns.get(columnIndex);
         if (column.heartbeats() == Heartbeats.DISCONNECTED) {
             return Verdict.CRASHED;
