@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -46,18 +47,23 @@ class LossyZoneTest {
         }
     }
 
-    /** A gap from the coordinator's own zone, as on a busy machine, hides the evidence for its resignation. */
+    /** On a busy machine the owners have real gaps, which hide the evidence for the coordinator's resignation. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void shouldKeepHealthyOwnersWhileThePartitionOfTheLossyZonePausesToo(long seed) {
+    @ValueSource(longs = {1, 2, 3})
+    void shouldKeepOwnersWithLongRoundsWhileTheLeadersZoneLosesPackets(long seed) {
         startTrading(seed);
-        run.pausePeriodically(run.cluster.getMember(Role.PARTITION, 0), 180 * MILLISECOND, 2 * SECOND);
+        run.cluster.ensemble.setAvailable(false);
         setPacketLoss((first, second) -> first == 0 && second != 0, 0.4);
 
-        long maxLatencyMillis = flows.get(1).measureMaxLatencyMillis(12 * SECOND);
+        for (int index = 0; index < 16; index++) {
+            run.world.runFor(750 * MILLISECOND);
+            AtomicLong roundNanos = new AtomicLong(130 * MILLISECOND);
+            run.cluster
+                    .getProcess(run.cluster.getMember(Role.PARTITION, 1 + index % 2))
+                    .setCpuCost(frameCount -> roundNanos.getAndSet(0));
+        }
 
         assertThat(orders).isEmpty();
-        assertThat(maxLatencyMillis).isLessThan(50);
     }
 
     @ParameterizedTest

@@ -33,6 +33,7 @@ public final class CoordinatorReports {
     private final CoordinatorContext context;
     private final PeerStatuses statuses = new PeerStatuses();
     private boolean ownZoneImpaired;
+ private boolean ownLinksSuspected;
 
     public CoordinatorReports(CoordinatorContext context) {
         this.context = context;
@@ -55,6 +56,9 @@ public final class CoordinatorReports {
             if ((partition.connection != null || ownZoneImpaired) && silenceNanos >= MIN_GAP_NANOS) {
                 partition.gapNanos = context.clock.getNanos();
             }
+            if (partition.verdict == Verdict.HEALTHY || streamObservers().noneMatch(node -> hasLost(node, partition))) {
+                partition.observedNanos = context.clock.getNanos();
+            }
             if (isWitnessed(partition, PeerStatus.UNREACHABLE)) {
                 partition.witnessedGapNanos = context.clock.getNanos();
             }
@@ -62,7 +66,8 @@ public final class CoordinatorReports {
         if (changed) {
             broadcastReport(coordinators);
         }
-        ownZoneImpaired = hasUnwitnessedGaps() && hasSubstitute();
+        ownLinksSuspected = hasMissedMostZones();
+ ownZoneImpaired = hasUnwitnessedGaps() && hasSubstitute();
     }
 
     public void broadcastReport(CoordinatorClient coordinators) {
@@ -83,29 +88,45 @@ public final class CoordinatorReports {
         return ownZoneImpaired;
     }
 
-    /**
-     * Returns whether the partition's fault may be one of this zone's links: this coordinator has recently missed heartbeats from
-     * most zones, and no node outside its zone has lost the partition too.
-     */
+    /** Returns whether this coordinator has recently missed heartbeats from most zones, so that its own links may be at fault. */
+    boolean areOwnLinksSuspected() {
+        return ownLinksSuspected;
+    }
+
+    /** Returns whether the partition's fault may be one of this zone's links, because no node outside the zone has lost it too. */
     public boolean isFaultUnconfirmed(PartitionView partition) {
-        if (partition.verdict == Verdict.HEALTHY || isInOwnZone(partition)) {
+        if (!ownLinksSuspected
+                || partition.verdict == Verdict.HEALTHY
+                || isInOwnZone(partition)
+                || streamObservers().noneMatch(node -> node.member.role() == Role.COORDINATOR)) {
             return false;
         }
-        long missedZoneCount = countZones(context.view.partitions.stream()
-                .filter(other -> !isInOwnZone(other)
-                        && (!context.clock.hasElapsed(other.gapNanos, EVIDENCE_MILLIS)
-                                || (other.connection == null && other.closedAfterTimeout))));
-        List<NodeView> observers = context.view.nodes.stream()
+        // The report that ends a short gap may be delayed, so only a later heartbeat shows that the loss lasts.
+        long maxSilenceNanos = context.clock.getNanos() - partition.observedNanos - MIN_GAP_NANOS;
+        return streamObservers()
+                .noneMatch(node -> hasLost(node, partition) && node.heartbeats.getSilenceNanos() <= maxSilenceNanos);
+    }
+
+    private static boolean hasLost(NodeView observer, PartitionView partition) {
+        return observer.connection != null
+                && observer.peers.getStatus(Role.PARTITION, partition.getId()) == PeerStatus.UNREACHABLE;
+    }
+
+    /** Returns the coordinators and gateways of the other zones, except those whose process has ended. */
+    private Stream<NodeView> streamObservers() {
+        return context.view.nodes.stream()
                 .filter(node -> (node.member.role() == Role.COORDINATOR || node.member.role() == Role.GATEWAY)
-                        && !isInOwnZone(node)
                         && node.hasReportedPeers
-                        && (node.connection != null || node.closedAfterTimeout))
-                .toList();
-        return 2 * missedZoneCount > countZones(context.view.partitions.stream())
-                && observers.stream().anyMatch(node -> node.member.role() == Role.COORDINATOR)
-                && observers.stream()
-                        .noneMatch(node -> node.connection != null
-                                && node.peers.getStatus(Role.PARTITION, partition.getId()) == PeerStatus.UNREACHABLE);
+                        && (node.connection != null || node.closedAfterTimeout)
+                        && !isInOwnZone(node));
+    }
+
+    private boolean hasMissedMostZones() {
+        long missedZoneCount = countZones(context.view.partitions.stream()
+                .filter(partition -> (!context.clock.hasElapsed(partition.gapNanos, EVIDENCE_MILLIS)
+                                || (partition.connection == null && partition.closedAfterTimeout))
+                        && !isInOwnZone(partition)));
+        return missedZoneCount > 0 && 2 * missedZoneCount > countZones(context.view.partitions.stream());
     }
 
     /** The links of a partition in this zone show in the heartbeats from the other zones. */

@@ -22,14 +22,15 @@ final class HealthMonitor {
 
     private HealthMonitor() {}
 
-    static void updateHealth(ClusterView view, FailureDetector failures, long nowNanos) {
+    /** With ownLinksSuspected, a late probe shows nothing about a member. */
+ static void updateHealth(ClusterView view, FailureDetector failures, boolean ownLinksSuspected, long nowNanos) {
         for (Role role : ROLES) {
             List<NodeView> members = new ArrayList<>();
             List<Row> rows = new ArrayList<>();
             for (NodeView node : view.nodes) {
                 if (node.member.role() == role && failures.isRunning(node)) {
                     members.add(node);
-                    rows.add(createRow(node));
+                    rows.add(createRow(node, ownLinksSuspected));
                 } else if (node.member.role() == role) {
                     node.stalls = StallSummary.NONE;
                     applyFinding(view, node, Finding.NONE, nowNanos);
@@ -46,11 +47,11 @@ final class HealthMonitor {
         }
     }
 
-    private static Row createRow(NodeView node) {
+    private static Row createRow(NodeView node, boolean ownLinksSuspected) {
         return node instanceof PartitionView partition
                 ? new Row(
                         node.stalls,
-                        partition.process.getLinkDelayNanos(),
+                        ownLinksSuspected ? 0 : partition.process.getLinkDelayNanos(),
                         partition.pingResponses.getMeanResponseTimeNanos(),
                         partition.process.getPauseTimeoutNanos())
                 : new Row(node.stalls, 0, 0, 0);

@@ -50,7 +50,7 @@ public final class PartitionVerdicts {
                         .mapToLong(partition -> partition.process.getPauseTimeoutNanos())
                         .max()
                         .orElse(0));
-        HealthMonitor.updateHealth(context.view, context.failures, clock.getNanos());
+        HealthMonitor.updateHealth(context.view, context.failures, context.coordinatorReports.areOwnLinksSuspected(), clock.getNanos());
         List<NodeView> gateways = context.view.nodes.stream()
                 .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
                 .toList();
