@@ -65,6 +65,26 @@ class SlowPartitionTest {
         assertThat(fixture.flow.measureMaxLatencyMillis(2 * SECOND)).isLessThan(15);
     }
 
+    /** The machine is slow from second 3 of its trace. Without the moves, the p99 of second 5 is 16 ms. */
+    @Test
+    void shouldMovePairsOnlyFromTheSlowMachineOfRecordedStalls() {
+        SlowMemberFixture fixture = new SlowMemberFixture(1, 5);
+        ScriptedRun run = fixture.run;
+        for (Member partition : fixture.getPartitions()) {
+            StallTrace trace = partition.index() == 0 ? StallTrace.BECOMES_SLOW : StallTrace.NOISY;
+            run.simulation.injector.replayStalls(partition, trace, 5 * partition.index() * SECOND, 100 * SECOND);
+        }
+
+        run.world.runFor(3 * SECOND);
+        assertThat(fixture.countMoves()).isZero();
+        run.world.runFor(2 * SECOND);
+        long startNanos = run.world.getMonotonicNanos();
+        run.world.runFor(SECOND);
+
+        assertThat(fixture.countMoves()).isEqualTo(TRADING_PAIR_COUNT_PER_PARTITION);
+        assertThat(fixture.flow.computePercentileMillis(99, startNanos, startNanos + SECOND)).isLessThan(9);
+    }
+
     @Test
     void shouldMovePairsFromBehindASlowLink() {
         SlowMemberFixture fixture = new SlowMemberFixture(1, 3);

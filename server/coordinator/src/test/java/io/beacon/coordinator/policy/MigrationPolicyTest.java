@@ -423,6 +423,38 @@ class MigrationPolicyTest {
         assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
+    @Test
+    void shouldHandEveryPairOfASlowPartitionToItsStandbyForOneToken() {
+        healthByPartitionId.put(0, MemberHealth.State.DELAYING);
+        IntStream.rangeClosed(1, 40)
+                .forEach(pairId -> addPair(pairId, 0, State.COOL, 0.001).copies = Map.of(1, CopyState.STANDBY));
+        int tokenCount = budget.countAvailableMoves(MoveBudget.Priority.SURGE);
+
+        assertThat(decideMigrations()).hasSize(40).allMatch(decision -> decision.matches("DRAIN .* to 1"));
+        assertThat(budget.countAvailableMoves(MoveBudget.Priority.SURGE)).isEqualTo(tokenCount - 1);
+    }
+
+    @Test
+    void shouldKeepASlowPartitionsPairIfItWouldContendWithAHotPairOrOverloadItsTarget() {
+        healthByPartitionId.put(0, MemberHealth.State.DELAYING);
+        addPair(1, 0, State.COOL, 0.2).copies = Map.of(1, CopyState.STANDBY);
+        addPair(2, 1, State.COOL, 0.5);
+        spareIds.forEach(spareId -> addPair(10 + spareId, spareId, State.SURGING, 0.1));
+
+        assertThat(decideMigrations()).isEmpty();
+    }
+
+    @Test
+    void shouldMoveNoHotPairToASlowOrRecoveringSpare() {
+        addPair(1, 0, State.SURGING, 0.2);
+        addPair(2, 0, State.COOL, 0.01);
+
+        for (MemberHealth.State state : List.of(MemberHealth.State.SLOW, MemberHealth.State.RECOVERING)) {
+            spareIds.forEach(spareId -> healthByPartitionId.put(spareId, state));
+            assertThat(decideMigrations()).containsExactly("SURGE 1 to 1");
+        }
+    }
+
     private TestPair addPair(int pairId, int partitionId, State state, double load) {
         TestPair pair = new TestPair();
         pair.pairId = pairId;
