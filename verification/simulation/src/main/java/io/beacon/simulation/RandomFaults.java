@@ -25,6 +25,7 @@ final class RandomFaults {
     private final Workload workload;
     private final FaultInjector injector;
     private final StorageFaults storage;
+    private final SlowMemberFaults slowMembers;
     private final Choices choices;
     private final RandomTargets targets;
     private final CatalogChanges catalogChanges;
@@ -32,6 +33,7 @@ final class RandomFaults {
 
     RandomFaults(Simulation simulation, RandomTargets targets) {
         this.targets = targets;
+        slowMembers = new SlowMemberFaults(simulation, targets);
         catalogChanges = simulation.catalogChanges;
         cluster = simulation.cluster;
         entryTimes = simulation.entryTimes;
@@ -43,7 +45,7 @@ final class RandomFaults {
     }
 
     List<Action> createFaults() {
-        List<Action> all = new ArrayList<>();
+        List<Action> all = new ArrayList<>(slowMembers.createFaults());
         for (Role role : List.of(Role.PARTITION, Role.JOURNAL, Role.GATEWAY, Role.FEED, Role.COORDINATOR)) {
             all.add(new Action(
                     role.getLabel() + " stopped", () -> injectNodeFault(role, NodeFault.KILL, NodeFault.POWER_LOSS)));
