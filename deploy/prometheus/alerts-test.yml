@@ -157,6 +157,14 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconSinkLagging"}', eval_time: 55s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconSinkLagging", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 2}]}
+  # One member is slow for 30 s, and another stays slow.
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_member_slow_seconds{member="partition-0"}', values: 0+5x6 0x60}
+      - {series: 'beacon_cluster_member_slow_seconds{member="gateway-0"}', values: 0+5x66}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconMemberSlow"}', eval_time: 1m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconMemberSlow", alertstate="firing"})', eval_time: 5m, exp_samples: [{value: 1}]}
   # One pair has no owner, and the gateway stops after 10 min.
   - interval: 5s
     input_series:

@@ -95,6 +95,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer, or an event loop is stalled."
           runbook_url: docs/runbooks.md#failed-or-slow-member
+      - alert: BeaconMemberSlow
+        expr: beacon_cluster_member_slow_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has been slower than its peers for {{ $value | humanizeDuration }}."
+          runbook_url: docs/runbooks.md#failed-or-slow-member
       - alert: BeaconNodeNotReady
         expr: beacon_node_ready == 0
         for: 2m

@@ -1,10 +1,10 @@
 package io.beacon.node;
 
-import io.beacon.cluster.ProbeResponder;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.ProbeResponder;
 import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
@@ -148,7 +148,8 @@ public final class NodeContext {
     /** Reports the stalls of this process to the coordinators. A partition starts that thread itself, with its incarnation. */
     public void startStallReports() {
         if (member.role() == Role.GATEWAY || member.role() == Role.JOURNAL || member.role() == Role.FEED) {
-            startEnvironment("probe", environment -> new ProbeResponder(environment, member, 0).start(getFileCatalog()));
+            startEnvironment(
+                    "probe", environment -> new ProbeResponder(environment, member, 0).start(getFileCatalog()));
         }
     }
 

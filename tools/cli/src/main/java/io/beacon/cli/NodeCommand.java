@@ -55,7 +55,7 @@ final class NodeCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(context::prepareForExit, "exit"));
         role.start(context);
         context.startStallReports();
- context.startMonitoring();
+        context.startMonitoring();
         return context.awaitFailure();
     }
 }

@@ -24,8 +24,10 @@ record SlowMemberFaults(Simulation simulation, RandomTargets targets) {
                 restrictCpu(owner);
             }
         }));
-        faults.add(new Action("partition with recorded stalls", () -> simulation.injector.replayStalls(
-                targets.pickMember(Role.PARTITION), StallTrace.BECOMES_SLOW, 5 * SECOND, drawDurationNanos())));
+        faults.add(new Action(
+                "partition with recorded stalls",
+                () -> simulation.injector.replayStalls(
+                        targets.pickMember(Role.PARTITION), StallTrace.BECOMES_SLOW, 5 * SECOND, drawDurationNanos())));
         return faults;
     }
 

@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -16,6 +15,7 @@ import io.beacon.protocol.codec.TakeOverPairDecoder;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -30,7 +30,8 @@ class SlowMemberStatusTest {
         assertThat(status.warnings())
                 .singleElement()
                 .asString()
-                .matches(slow.getName() + " has been slow since 2026-01-01T00:00:03Z: its process could not run for 5.% of the last second"
+                .matches(slow.getName()
+                        + " has been slow since 2026-01-01T00:00:03Z: its process could not run for 5.% of the last second"
                         + expectedAction);
         fixture.endStalls();
         fixture.run.world.runFor(3 * SECOND);

@@ -82,7 +82,8 @@ class SlowPartitionTest {
         run.world.runFor(SECOND);
 
         assertThat(fixture.countMoves()).isEqualTo(TRADING_PAIR_COUNT_PER_PARTITION);
-        assertThat(fixture.flow.computePercentileMillis(99, startNanos, startNanos + SECOND)).isLessThan(9);
+        assertThat(fixture.flow.computePercentileMillis(99, startNanos, startNanos + SECOND))
+                .isLessThan(9);
     }
 
     @Test

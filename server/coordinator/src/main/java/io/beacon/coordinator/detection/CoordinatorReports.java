@@ -1,6 +1,5 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.coordinator.health.Verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
@@ -8,6 +7,7 @@ import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.Zones;
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.LeaderContact;
@@ -33,7 +33,7 @@ public final class CoordinatorReports {
     private final CoordinatorContext context;
     private final PeerStatuses statuses = new PeerStatuses();
     private boolean ownZoneImpaired;
- private boolean ownLinksSuspected;
+    private boolean ownLinksSuspected;
 
     public CoordinatorReports(CoordinatorContext context) {
         this.context = context;
@@ -67,7 +67,7 @@ public final class CoordinatorReports {
             broadcastReport(coordinators);
         }
         ownLinksSuspected = hasMissedMostZones();
- ownZoneImpaired = hasUnwitnessedGaps() && hasSubstitute();
+        ownZoneImpaired = hasUnwitnessedGaps() && hasSubstitute();
     }
 
     public void broadcastReport(CoordinatorClient coordinators) {

@@ -1,6 +1,5 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.coordinator.health.Verdict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.Catalog;
@@ -8,6 +7,7 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorSettings;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PairCopy;

@@ -23,7 +23,7 @@ final class HealthMonitor {
     private HealthMonitor() {}
 
     /** With ownLinksSuspected, a late probe shows nothing about a member. */
- static void updateHealth(ClusterView view, FailureDetector failures, boolean ownLinksSuspected, long nowNanos) {
+    static void updateHealth(ClusterView view, FailureDetector failures, boolean ownLinksSuspected, long nowNanos) {
         for (Role role : ROLES) {
             List<NodeView> members = new ArrayList<>();
             List<Row> rows = new ArrayList<>();

@@ -1,12 +1,12 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.coordinator.health.Verdict;
-import io.beacon.coordinator.health.HealthMatrix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.health.HealthMatrix;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;

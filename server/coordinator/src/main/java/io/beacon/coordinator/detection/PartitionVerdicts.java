@@ -1,15 +1,15 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.coordinator.health.Verdict;
-import io.beacon.coordinator.health.ReachabilityMatrix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.health.ReachabilityMatrix;
 import io.beacon.coordinator.health.ReachabilityMatrix.Column;
 import io.beacon.coordinator.health.ReachabilityMatrix.Execution;
 import io.beacon.coordinator.health.ReachabilityMatrix.Heartbeats;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PeerStatus;
@@ -50,7 +50,8 @@ public final class PartitionVerdicts {
                         .mapToLong(partition -> partition.process.getPauseTimeoutNanos())
                         .max()
                         .orElse(0));
-        HealthMonitor.updateHealth(context.view, context.failures, context.coordinatorReports.areOwnLinksSuspected(), clock.getNanos());
+        HealthMonitor.updateHealth(
+                context.view, context.failures, context.coordinatorReports.areOwnLinksSuspected(), clock.getNanos());
         List<NodeView> gateways = context.view.nodes.stream()
                 .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
                 .toList();

@@ -82,7 +82,7 @@ public final class CoordinatorMetrics {
             }
         }
         SlowMembers.collectMetrics(context, sink);
- for (ClusterStatus.PartitionStatus partition : status.partitions()) {
+        for (ClusterStatus.PartitionStatus partition : status.partitions()) {
             sink.addValue(UTILIZATION, partition.utilization(), partition.partitionId());
             if (partition.spare()) {
                 boolean free = partition.ready()

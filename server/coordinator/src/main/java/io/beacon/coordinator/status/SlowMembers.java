@@ -15,7 +15,9 @@ import java.util.List;
 /** Tells operators which members are slow, since when, and what the cluster has done. */
 final class SlowMembers {
     private static final Metric STALLED = createGauge(
-            "cluster_member_stalled_fraction", "The part of the last second in which the member could not run.", "member");
+            "cluster_member_stalled_fraction",
+            "The part of the last second in which the member could not run.",
+            "member");
     private static final Metric SLOW = createGauge(
             "cluster_member_slow_seconds", "For how long the member has been slower than its peers, or 0.", "member");
 
@@ -31,7 +33,8 @@ final class SlowMembers {
     static void collectMetrics(CoordinatorContext context, MetricSink sink) {
         for (NodeView node : context.view.nodes) {
             sink.addValue(STALLED, node.stalls.longWindow().fraction(), node.member.getName());
-            sink.addValue(SLOW, node.health.isSlow() ? computeSlowNanos(context, node) / 1e9 : 0, node.member.getName());
+            sink.addValue(
+                    SLOW, node.health.isSlow() ? computeSlowNanos(context, node) / 1e9 : 0, node.member.getName());
         }
     }
 
@@ -39,8 +42,8 @@ final class SlowMembers {
         Instant start = Instant.ofEpochSecond(0, context.clock.getEpochNanos() - computeSlowNanos(context, node));
         String cause = node.health.getFinding() == Finding.SLOW_LINK
                 ? "its link delays every probe"
-                : "its process could not run for " + Math.round(100 * node.stalls.longWindow().fraction())
-                        + "% of the last second";
+                : "its process could not run for "
+                        + Math.round(100 * node.stalls.longWindow().fraction()) + "% of the last second";
         String action = node instanceof PartitionView partition
                 ? "; it receives no pair, and has lost " + context.evacuations.countMovedPairs(partition.getId())
                 : "";

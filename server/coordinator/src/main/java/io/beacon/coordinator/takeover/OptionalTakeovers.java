@@ -1,8 +1,8 @@
 package io.beacon.coordinator.takeover;
 
 import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.health.MemberHealth;
+import io.beacon.coordinator.health.Verdict;
 import io.beacon.coordinator.policy.MoveBudget.Priority;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PartitionView;

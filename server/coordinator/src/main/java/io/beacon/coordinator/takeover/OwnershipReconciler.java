@@ -1,6 +1,5 @@
 package io.beacon.coordinator.takeover;
 
-import java.util.HashMap;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.DutyCycle;
@@ -20,6 +19,7 @@ import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,7 +89,7 @@ public final class OwnershipReconciler {
 
     private final Set<PartitionView> roundSuspectedPartitions = new HashSet<>();
     private final Map<PartitionView, Boolean> roundUnconfirmedByOwner = new HashMap<>();
-/** Created for the first takeover of a round. */
+    /** Created for the first takeover of a round. */
     private @Nullable PlacementPlan plan;
 
     private @Nullable PlacementPlan lastResortPlan;
@@ -131,7 +131,7 @@ public final class OwnershipReconciler {
         lastResortPlan = null;
         roundReservations = null;
         roundSuspectedPartitions.clear();
- roundUnconfirmedByOwner.clear();
+        roundUnconfirmedByOwner.clear();
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> {
                 roundPairs = selector.selectPairs(optionalTakeovers);

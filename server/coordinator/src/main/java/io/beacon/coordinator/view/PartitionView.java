@@ -100,8 +100,8 @@ public final class PartitionView extends NodeView {
 
     /** When a coordinator of another zone last reported such a gap. */
     public long witnessedGapNanos = RunClock.NEVER;
- /** When it was last healthy, or lost by no node outside this coordinator's zone. */
- public long observedNanos;
+    /** When it was last healthy, or lost by no node outside this coordinator's zone. */
+    public long observedNanos;
 
     PartitionView(Member member, CoordinatorSettings settings, RunClock clock) {
         super(member, clock);

@@ -447,7 +447,7 @@ class MigrationPolicyTest {
     @Test
     void shouldMoveNoHotPairToASlowOrRecoveringSpare() {
         addPair(1, 0, State.SURGING, 0.2);
-        addPair(2, 0, State.COOL, 0.01);
+        addPair(2, 0, State.COOL, 0.2);
 
         for (MemberHealth.State state : List.of(MemberHealth.State.SLOW, MemberHealth.State.RECOVERING)) {
             spareIds.forEach(spareId -> healthByPartitionId.put(spareId, state));
