@@ -131,8 +131,11 @@ final class EntryProcessor {
         while (position < entryCount && remainingBudget > 0 && !store.isGrowthRequested()) {
             int endPosition = position + Math.min(entryCount - position, remainingBudget);
             int nextPosition = book.scanQueue.isEmpty() && continuations.isEmpty()
-                    ? startRoutineCommands(firstEntry, position, endPosition)
+                    ? startRoutineCommands(firstEntry, position, endPosition, EntryRecord.TYPE_AND_COUNT_MASK)
                     : position;
+            if (nextPosition == position && book.scanQueue.isEmpty()) {
+                nextPosition = startExtendedCommandsOutOfLine(firstEntry, position, endPosition);
+            }
             if (nextPosition == position) {
                 startEntry(firstEntry + (long) nextPosition++ * Records.ENTRY_LENGTH);
             }
@@ -157,11 +160,13 @@ final class EntryProcessor {
     /**
      * Starts commands of known sessions until one has work left, and returns the position of the first entry that it has not
      * started. All other cases are outside this method, which keeps it within the JIT's inlining limit.
+     *
+     * @param typeMask selects the bytes of an entry's first word that together must equal the entryType of such a command
      */
-    private int startRoutineCommands(long firstEntry, int startPosition, int endPosition) {
+    private int startRoutineCommands(long firstEntry, int startPosition, int endPosition, long typeMask) {
         for (int position = startPosition; position < endPosition; position++) {
             long entry = firstEntry + (long) position * Records.ENTRY_LENGTH;
-            long type = EntryRecord.getPlainEntryType(entry);
+            long type = NativeMemory.getLong(entry) & typeMask;
             int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
             if (type == 0
                     || type > MAX_ROUTINE_TYPE
@@ -184,17 +189,44 @@ final class EntryProcessor {
         return endPosition;
     }
 
+    /** Does the same for commands with valid continuations, and for those continuations. */
+    private int startExtendedCommandsOutOfLine(long firstEntry, int startPosition, int endPosition) {
+        for (int position = startPosition; position < endPosition; position++) {
+            long entry = firstEntry + (long) position * Records.ENTRY_LENGTH;
+            if (tryAddContinuation(entry)) {
+                continue;
+            }
+            if (!continuations.completesCommand(entry)
+                    || startRoutineCommands(firstEntry, position, position + 1, EntryRecord.TYPE_MASK) == position) {
+                return position;
+            }
+            continuations.discardEntries();
+            if (isActive() || store.isGrowthRequested()) {
+                return position + 1;
+            }
+        }
+        return endPosition;
+    }
+
+    private boolean tryAddContinuation(long entry) {
+        if (EntryRecord.getRawEntryType(entry) != CONTINUATION
+                || controls.getRulesVersion() < Continuations.FIRST_RULES_VERSION) {
+            return false;
+        }
+        outcomes.beginEntry(entry);
+        continuations.addEntry(entry);
+        return true;
+    }
+
     /** Does the constant-time part of any entry, which is not read again afterward. */
     private void startEntry(long entry) {
         if (EntryRecord.getEntryType(entry) == EntryType.PAIR_CONFIGURATION) {
             requireSupportedRules(entry);
         }
-        outcomes.beginEntry(entry);
-        if (EntryRecord.getRawEntryType(entry) == CONTINUATION
-                && controls.getRulesVersion() >= Continuations.FIRST_RULES_VERSION) {
-            continuations.addEntry(entry);
+        if (tryAddContinuation(entry)) {
             return;
         }
+        outcomes.beginEntry(entry);
         continuationsValid = continuations.finishCommand(entry);
         if (!expiry.tryHoldEntry(entry, isCommand(EntryRecord.getRawEntryType(entry)))) {
             dispatchEntry(entry);

@@ -19,6 +19,11 @@ final class EntryRecord {
     static final int CANCEL_MAKER = SelfTradePrevention.CANCEL_MAKER.value();
     static final int CANCEL_BOTH = SelfTradePrevention.CANCEL_BOTH.value();
 
+    /** These two select bytes of an entry's first word. */
+    static final long TYPE_MASK = 0xFF;
+
+    static final long TYPE_AND_COUNT_MASK = TYPE_MASK | 0xFFL << (EntryDecoder.continuationCountEncodingOffset() * Byte.SIZE);
+
     private static final int TRUE = BooleanType.TRUE.value();
     private static final EntryType[] ENTRY_TYPES = new EntryType[256];
 
@@ -40,11 +45,6 @@ final class EntryRecord {
 
     static int getContinuationCount(long entry) {
         return getUnsignedByte(entry + EntryDecoder.continuationCountEncodingOffset());
-    }
-
-    /** Returns the raw entryType if continuationCount is 0, and otherwise a value above 255. */
-    static long getPlainEntryType(long entry) {
-        return getLong(entry) & (0xFF | 0xFFL << (EntryDecoder.continuationCountEncodingOffset() * Byte.SIZE));
     }
 
     static int getSide(long entry) {

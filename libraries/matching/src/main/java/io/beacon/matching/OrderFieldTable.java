@@ -57,7 +57,7 @@ final class OrderFieldTable extends RecordPool {
             int type = OptionalFields.getFirstType(mask);
             long words = findWords(orderId, type);
             for (int wordIndex = 0; wordIndex < WORD_COUNT; wordIndex++) {
-                if (words == 0 || getLong(words + wordIndex * Long.BYTES) != expected.getWord(type, wordIndex)) {
+                if (words == 0 || getLong(words + (long) wordIndex * Long.BYTES) != expected.getWord(type, wordIndex)) {
                     return false;
                 }
             }
@@ -82,7 +82,7 @@ final class OrderFieldTable extends RecordPool {
         putInt(record + TYPE, type);
         putLong(record + ORDER_ID, orderId);
         for (int wordIndex = 0; wordIndex < WORD_COUNT; wordIndex++) {
-            putLong(record + WORDS + wordIndex * Long.BYTES, source.getWord(sourceType, wordIndex));
+            putLong(record + WORDS + (long) wordIndex * Long.BYTES, source.getWord(sourceType, wordIndex));
         }
         stateHash += hashRecord(record);
         recordsByKey.addRecord(recordsByKey.locateKey(type, orderId), index);
@@ -129,7 +129,7 @@ final class OrderFieldTable extends RecordPool {
     private static long hashRecord(long record) {
         long hash = getLong(record + ORDER_ID) * 0xD6E8FEB86659FD93L + getInt(record + TYPE);
         for (int wordIndex = 0; wordIndex < WORD_COUNT; wordIndex++) {
-            hash = hash * 0x78BD642F + getLong(record + WORDS + wordIndex * Long.BYTES);
+            hash = hash * 0x78BD642F + getLong(record + WORDS + (long) wordIndex * Long.BYTES);
         }
         return Hashes.mixBits(hash);
     }

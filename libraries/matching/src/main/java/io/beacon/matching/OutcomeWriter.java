@@ -349,7 +349,7 @@ final class OutcomeWriter {
             int type = OptionalFields.getFirstType(mask);
             long destination = appendContinuation(session, type, lastSequence);
             for (int wordIndex = 0; wordIndex < OptionalFields.WORD_COUNT; wordIndex++) {
-                putLong(destination + wordIndex * Long.BYTES, commandFields.getWord(type, wordIndex));
+                putLong(destination + (long) wordIndex * Long.BYTES, commandFields.getWord(type, wordIndex));
             }
             lastSequence = outcomeSequence;
         }

@@ -23,7 +23,7 @@ final class PendingContinuations {
         }
     }
 
-    /** After {@link #finishCommand}, the fields of the current entry, unless its continuationCount is 0. */
+    /** The fields of the current command, unless its continuationCount is 0. */
     final OptionalFields fields = new OptionalFields();
 
     /** Stops at Continuations.MAX_COUNT + 1, which no valid command has. */
@@ -50,23 +50,33 @@ final class PendingContinuations {
                 fields.setWord(
                         type,
                         wordIndex,
-                        NativeMemory.getLong(entry + OptionalFields.WORDS_OFFSET + wordIndex * Long.BYTES));
+                        NativeMemory.getLong(entry + OptionalFields.WORDS_OFFSET + (long) wordIndex * Long.BYTES));
             }
         }
     }
 
     /** Call it for each other entry. Returns whether that has exactly its continuationCount valid ones, and otherwise clears fields. */
     boolean finishCommand(long entry) {
-        int ownCount = belongsToPendingCommand(entry) ? entryCount : 0;
-        int typeMask = ownCount == 0 ? 0 : fields.getTypeMask();
-        // An unknown or a repeated type adds no bit.
-        boolean valid = ownCount == EntryRecord.getContinuationCount(entry)
-                && ownCount == Integer.bitCount(typeMask & PERMITTED_TYPE_MASKS[EntryRecord.getRawEntryType(entry)]);
-        if (!valid || ownCount == 0) {
+        boolean complete = completesCommand(entry);
+        boolean valid = complete || (EntryRecord.getContinuationCount(entry) == 0 && !belongsToPendingCommand(entry));
+        if (!complete) {
             fields.clear();
         }
-        entryCount = 0;
+        discardEntries();
         return valid;
+    }
+
+    /** Returns whether entries are pending, and are the valid continuations of entry. */
+    boolean completesCommand(long entry) {
+        // An unknown or a repeated type adds no bit.
+        return belongsToPendingCommand(entry)
+                && entryCount == EntryRecord.getContinuationCount(entry)
+                && entryCount == Integer.bitCount(fields.getTypeMask() & PERMITTED_TYPE_MASKS[EntryRecord.getRawEntryType(entry)]);
+    }
+
+    /** Leaves fields unchanged. */
+    void discardEntries() {
+        entryCount = 0;
     }
 
     /** Returns 0 if no entry is pending. */
