@@ -19,9 +19,9 @@ final class BlockCodec {
     /** The ASCII bytes "BFBK". */
     private static final int MAGIC = 0x4B424642;
 
-    private static final short COLUMNS_VERSION = 1;
     private static final short VERSION = 2;
-    private static final short COLUMNS = 1;
+
+    /** Encoding 1 has the columns of version 1 without compression. */
     private static final short COLUMNS_LZ4 = 2;
     private static final short RECORDS = 3;
     private static final int CHECKSUM_OFFSET = 4;

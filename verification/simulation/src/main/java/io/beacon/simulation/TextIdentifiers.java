@@ -48,7 +48,7 @@ final class TextIdentifiers {
     }
 
     private static boolean isTextOf(long clientOrderId, String text) {
-        return clientOrderId >= MIN_DERIVED_ID && clientOrderId <= MAX_DERIVED_ID
+        return (clientOrderId >= MIN_DERIVED_ID && clientOrderId <= MAX_DERIVED_ID)
                 ? ClientOrderTexts.computeId(text) == clientOrderId
                 : text.isEmpty();
     }
