@@ -108,8 +108,8 @@ MUTATIONS = [
     Mutation(
         "timestamps-stop-in-journal-stall",
         "partition/Sequencer",
-        "copyEntries(buffer, offset, entryCount, timestampNanos);",
-        "copyEntries(buffer, offset, entryCount, timestampNanos - getCommitStallNanos());",
+        "stampLastEntries(unstampedCount, clock.getTimestampNanos());",
+        "stampLastEntries(unstampedCount, clock.getTimestampNanos() - getCommitStallNanos());",
     ),
     Mutation(
         "clock-step-moves-deadlines",
@@ -140,9 +140,10 @@ MUTATIONS = [
     Mutation(
         "timeout-splits-command",
         "partition/Sequencer",
-        "copyEntries(buffer, offset, entryCount, timestampNanos);",
-        "copyEntries(buffer, offset, 1, timestampNanos); if (entryCount > 1) { enqueueTimeout(timestampNanos, 0);"
-        " copyEntries(buffer, offset + Records.ENTRY_LENGTH, entryCount - 1, timestampNanos); }",
+        "entries.appendRecords(buffer, offset, recordCount);",
+        "entries.appendRecords(buffer, offset, Math.min(1, recordCount)); unstampedCount += Math.min(1, recordCount);"
+        " if (recordCount > 1) { enqueueProbe(); enqueueCommands(buffer, offset + 68, recordCount - 1); }"
+        " if (recordCount >= 0) { return; }",
     ),
     Mutation(
         "snapshot-omits-continuations",

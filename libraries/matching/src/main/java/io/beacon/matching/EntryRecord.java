@@ -22,7 +22,8 @@ final class EntryRecord {
     /** These two select bytes of an entry's first word. */
     static final long TYPE_MASK = 0xFF;
 
-    static final long TYPE_AND_COUNT_MASK = TYPE_MASK | 0xFFL << (EntryDecoder.continuationCountEncodingOffset() * Byte.SIZE);
+    static final long TYPE_AND_COUNT_MASK =
+            TYPE_MASK | 0xFFL << (EntryDecoder.continuationCountEncodingOffset() * Byte.SIZE);
 
     private static final int TRUE = BooleanType.TRUE.value();
     private static final EntryType[] ENTRY_TYPES = new EntryType[256];

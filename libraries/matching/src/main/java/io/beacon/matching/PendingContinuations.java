@@ -71,7 +71,9 @@ final class PendingContinuations {
         // An unknown or a repeated type adds no bit.
         return belongsToPendingCommand(entry)
                 && entryCount == EntryRecord.getContinuationCount(entry)
-                && entryCount == Integer.bitCount(fields.getTypeMask() & PERMITTED_TYPE_MASKS[EntryRecord.getRawEntryType(entry)]);
+                && entryCount
+                        == Integer.bitCount(
+                                fields.getTypeMask() & PERMITTED_TYPE_MASKS[EntryRecord.getRawEntryType(entry)]);
     }
 
     /** Leaves fields unchanged. */

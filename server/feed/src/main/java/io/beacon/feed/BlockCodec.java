@@ -23,6 +23,7 @@ final class BlockCodec {
 
     /** Encoding 1 has the columns of version 1 without compression. */
     private static final short COLUMNS_LZ4 = 2;
+
     private static final short RECORDS = 3;
     private static final int CHECKSUM_OFFSET = 4;
     private static final int VERSION_OFFSET = 8;

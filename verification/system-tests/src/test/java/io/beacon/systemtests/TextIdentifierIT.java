@@ -96,7 +96,11 @@ class TextIdentifierIT {
                         .exitCode())
                 .isZero();
         cluster.processes.stop();
-        cluster.file.getCatalog().members().forEach(member -> IoUtil.delete(cluster.file.getDataDirectory(member).toFile(), false));
+        cluster.file
+                .getCatalog()
+                .members()
+                .forEach(member ->
+                        IoUtil.delete(cluster.file.getDataDirectory(member).toFile(), false));
         assertThat(TestCommands.runCommand(cluster.file, "journal", "restore", backup.toString())
                         .exitCode())
                 .isZero();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
+import io.beacon.client.Pair;
 import io.beacon.client.Report;
 import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
@@ -55,6 +56,13 @@ class UpgradeIT {
                     BeaconClient taker = connectClient(cluster, 102)) {
                 assertThat(buyAboveDustBid(maker, taker, 100)).isEqualTo(OutcomeReason.NONE);
                 assertThat(buyAboveDustBid(maker, taker, 1_000)).isEqualTo(OutcomeReason.PRICE_BAND);
+
+                Pair pair = maker.getPair(SYMBOL);
+                Order order = Order.createLimitOrder("bid-1", Side.BUY, 1, 1);
+                assertThatThrownBy(() -> maker.placeOrder(pair, order).join()).hasMessageContaining("NOT_PERMITTED");
+                runCommand(cluster, "upgrade finalize", 0);
+                assertThat(maker.placeOrder(pair, order).join().clientOrderText())
+                        .isEqualTo("bid-1");
             }
             runCommand(cluster, "upgrade finalize", 0);
 
