@@ -20,3 +20,8 @@ None of these was built:
 | Sorted runs of fingerprints in the session's log | It is exact. Each order then waits for one journal read per run before the next message is parsed, and the runs need merges that survive a failover. |
 | Refuse every identifier below the highest forgotten one | It refuses new identifiers of a client with random numbers or two counters. |
 | Refuse an unknown identifier with an old `TransactTime` | At 10,000 orders/s, a client clock that steps back by 1 s gets valid orders refused. A repeat with a new time still executes. |
+
+**A failed attempt at the index on disk.** Its least cost was measured with a prototype that read one entry of the session's log before each message, and had no index yet. A burst of 4,000 orders
+took 5.9 and 7.2 s instead of 0.3 to 0.4 s, on a warm gateway of a machine with a load average above 100. A real index needs a read for each run, and the oldest runs are in archive files.
+Reading ahead for several messages would hide part of that, but each order of a client with random identifiers would still wait for the journal once more. Filters in memory avoid the reads only by growing with the session's age.
+The prototype was not kept. A client that needs more than 10,000 random identifiers checked can raise `retained_id_count` to a million.

@@ -15,3 +15,8 @@
   So has any older unstored order of its pair, and the cancellation of any of them. An order whose placement the session did not store has no `Price` in
   an auction, or as the taker after another protocol's replace. `UnstoredOrdersTest.shouldReportTheAveragePriceBeyondTheReserve` is expected to fail. The session's log has the missing values, but reading it back to the
   placement for each fill would let one sweep stall the session until it is disconnected. A complete fix needs the limit and the traded notional in each fill, which changes the outcome's format and the book's order record.
+- **Third fix:** An order that crosses the book is now stored while it matches, also beyond the reserve. A pair matches one order at a time, so that is bounded. If it then rests without room, it joins the digest.
+  The `CANCELLED` report of an order that has only traded as the maker also gets its average. The ack of a cancel does not, because it may name another session's order. The log's format is unchanged.
+  `shouldReportTheAveragePriceBeyondTheReserve` and `shouldReportTheAveragePriceInTheCancellationOfAMakerBeyondTheReserve` failed before this.
+- **What still remains:** A taker that rests beyond the reserve, which `shouldReportTheAveragePriceOfATakerThatRestsBeyondTheReserve` expects to fail, and the auctions and replaces above. Storing each such order's notional
+  in a second table would only move the limit, because the key's other protocols can create any number of them.

@@ -61,7 +61,8 @@ final class OrderTable {
 
     /**
      * Returns whether the table takes the order of another protocol that outcome reports. Only the table can supply the price and
-     * the earlier fills for a later report, so an order that is trading may exceed the limit.
+     * the earlier fills for a later report, so an order that is trading may exceed the limit. An order that crosses the book is always taken,
+     * because a pair matches one at a time; see {@link #tryRemoveExcessOrder}.
      */
     boolean canStoreForeignOrder(OutcomeDecoder outcome) {
         boolean placement = TradingState.isPlacement(outcome);
@@ -69,8 +70,17 @@ final class OrderTable {
             return false; // The ack of a replace may name an order of another session, which receives all of its later
             // reports.
         }
-        boolean trading = placement ? outcome.placement() != Placement.RESTING : outcome.filledQuantity() > 0;
-        return openOrders.size() < maxStoredOrderCount + (trading ? TRADING_ORDER_RESERVE_COUNT : 0);
+        if (placement && outcome.placement() != Placement.RESTING) {
+            return true;
+        }
+        return openOrders.size() < maxStoredOrderCount + (outcome.filledQuantity() > 0 ? TRADING_ORDER_RESERVE_COUNT : 0);
+    }
+
+    /** Call it once order has finished matching. Removes it and returns true if it is of another protocol, and beyond the reserve. */
+    boolean tryRemoveExcessOrder(Order order) {
+        return openOrders.size() > maxStoredOrderCount + TRADING_ORDER_RESERVE_COUNT
+                && !order.equals(activeIds.get(order.clOrdId))
+                && openOrders.remove(new Order.Key(order.pairId, order.orderId)) != null;
     }
 
     boolean containsId(String clOrdId) {

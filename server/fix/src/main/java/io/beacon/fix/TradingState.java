@@ -506,6 +506,10 @@ final class TradingState {
         if (unknown) {
             unstoredOrders.inferEarlierFills(order, outcome, stored);
             unstoredOrders.recordOutcome(order, outcome, stored);
+        } else if (outcome.outcomeType() == OutcomeType.RESTED
+                && outcome.entryType() == EntryType.NEW_ORDER
+                && orders.tryRemoveExcessOrder(order)) {
+            unstoredOrders.addRemovedOrder(order);
         }
         listener.onOrderEvent(order, request, outcome);
     }

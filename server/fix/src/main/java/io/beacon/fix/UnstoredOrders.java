@@ -1,6 +1,7 @@
 package io.beacon.fix;
 
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -62,7 +63,8 @@ final class UnstoredOrders {
     /** Call before {@link #recordOutcome}, with the same arguments. Gives order its earlier fills if all were at the price of outcome. */
     void inferEarlierFills(Order order, OutcomeDecoder outcome, boolean stored) {
         Digest digest = digestsByPairId.get(order.pairId);
-        if (!Order.isFillAtLimit(outcome)) {
+        // The ack of a cancel may name an order of another session, but a cancellation's report cannot.
+        if (!Order.isFillAtLimit(outcome) && outcome.outcomeType() != OutcomeType.CANCELLED) {
             if (order.filledQuantity > 0 && !stored && !order.isClosed()) {
                 lastMixedOrderIdsByPairId.merge(order.pairId, order.orderId, Math::max);
             }
@@ -77,6 +79,14 @@ final class UnstoredOrders {
     /** The pair's orders up to lastOrderId may have fills at any price. */
     void forgetFillPrices(int pairId, long lastOrderId) {
         lastMixedOrderIdsByPairId.put(pairId, lastOrderId);
+    }
+
+    /** Adds an order that the table held only while it was matching. */
+    void addRemovedOrder(Order order) {
+        addOrder(order);
+        if (order.filledQuantity > 0) {
+            lastMixedOrderIdsByPairId.merge(order.pairId, order.orderId, Math::max);
+        }
     }
 
     /** Adds an open order that the digest does not have. */

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
@@ -78,6 +79,11 @@ class UnstoredOrdersTest extends VenueTest {
 
     @Test
     void shouldNotReportTheAverageOfOnlySomeFills() {
+        assertThat(fillTakerThatRestsBeyondTheReserve()).contains("|6=0|");
+    }
+
+    /** Returns the report of the order's second fill. */
+    private String fillTakerThatRestsBeyondTheReserve() {
         RawClient seller = logOn(3);
         CoreClient other = fillReserve(seller);
         placeOrder(seller, "ask", "44=9.50|38=0.00000001|" + SELL);
@@ -90,7 +96,7 @@ class UnstoredOrdersTest extends VenueTest {
 
         sellLot(logOn(4), "second");
 
-        client.expectMessage("150=F|11=1000|14=0.00000002|44=10.00|6=0");
+        return client.expectMessage("150=F|11=1000|14=0.00000002|44=10.00");
     }
 
     @Test
@@ -132,9 +138,6 @@ class UnstoredOrdersTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a fill does not have the order's earlier fills",
-            withExceptions = BrokenPromiseException.class)
     void shouldReportTheAveragePriceBeyondTheReserve() {
         RawClient seller = logOn(3);
         CoreClient other = fillReserve(seller);
@@ -146,9 +149,32 @@ class UnstoredOrdersTest extends VenueTest {
         client.expectMessage("150=0|11=1000");
         client.expectMessage("150=F|11=1000|6=9.5");
 
-        String report = client.expectMessage("150=F|11=1000");
+        client.expectMessage("150=F|11=1000|44=10.00|6=9.6");
+    }
 
-        BrokenPromiseException.checkPromise(report.contains("|6=9.6|"), "the fill lacks AvgPx: " + report);
+    @Test
+    void shouldReportTheAveragePriceInTheCancellationOfAMakerBeyondTheReserve() {
+        RawClient seller = logOn(3);
+        CoreClient other = fillReserve(seller);
+        other.placeBid(1000, 1000, 3);
+        venue.runForMillis(50);
+        sellLot(seller, "first");
+        other.closeSession();
+        reportReserve();
+        client.expectMessage("150=0|11=1000");
+        client.expectMessage("150=F|11=1000");
+
+        new CoreClient(venue, venue.createKey(2, 1)).cancelOrder(1000);
+
+        client.expectMessage("150=4|11=1000|14=0.00000001|6=10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a fill does not have the order's earlier fills", withExceptions = BrokenPromiseException.class)
+    void shouldReportTheAveragePriceOfATakerThatRestsBeyondTheReserve() {
+        String report = fillTakerThatRestsBeyondTheReserve();
+
+        BrokenPromiseException.checkPromise(report.contains("|6=9.75|"), "the fill lacks AvgPx: " + report);
     }
 
     @Test
