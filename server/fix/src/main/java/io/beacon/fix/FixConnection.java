@@ -40,6 +40,9 @@ final class FixConnection implements ConnectionHandler {
     /** The unsent output of a thread's connections, resent messages included. */
     private static final long MAX_OUTPUT_BYTES = 512 << 20;
 
+    /** Further input waits for the next round, so that a burst delays neither the thread's other sessions nor the responses of its links. */
+    private static final int MAX_ROUND_MESSAGE_COUNT = 64;
+
     /** Whether the acceptor's queue of connections to poll contains this one. */
     boolean pollScheduled;
 
@@ -53,6 +56,7 @@ final class FixConnection implements ConnectionHandler {
     private String clientCompId = "";
     private int connectedSessionId;
     private int waitingMillis;
+    private int roundMessageCount;
     private long acceptDelayNanos;
     private long establishedNanos;
     private long holdStartMillis;
@@ -154,9 +158,10 @@ final class FixConnection implements ConnectionHandler {
     /** Continues held input and commits the session's changes. */
     void poll() {
         processInput();
-        if (session != null && !closed && session.poll()) {
+        if ((session != null && !closed && session.poll()) || roundMessageCount == MAX_ROUND_MESSAGE_COUNT) {
             acceptor.requestRound();
         }
+        roundMessageCount = 0;
     }
 
     /** Returns whether progress depends on the connection's output draining, which has no callback. */
@@ -259,7 +264,8 @@ final class FixConnection implements ConnectionHandler {
                 if (session == null) {
                     break;
                 }
-            } else if (session.canAcceptMessage(message)) {
+            } else if (roundMessageCount < MAX_ROUND_MESSAGE_COUNT && session.canAcceptMessage(message)) {
+                roundMessageCount++;
                 if (heldMessage != null) {
                     heldMessage = null;
                     sendingTimeCheck.addDelay(SystemTime.currentTimeMillis() - holdStartMillis);

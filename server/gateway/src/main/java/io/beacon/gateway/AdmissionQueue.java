@@ -212,10 +212,20 @@ final class AdmissionQueue {
     /** The wait for the registry does not count toward maxQueueDelayMillis. */
     void onPairRecorded(SessionPair sessionPair) {
         sessionPair.recordState = RecordState.RECORDED;
+        restartWait(sessionPair);
+        scheduleSession(sessionPair);
+    }
+
+    /** The queued orders' wait so far does not count toward maxQueueDelayMillis. */
+    void restartWaits() {
+        orders.sessions.forEach(this::restartWait);
+        cancels.sessions.forEach(this::restartWait);
+    }
+
+    private void restartWait(SessionPair sessionPair) {
         for (Slot order = sessionPair.refusableCommands.peekFirst(); order != null; order = order.next) {
             order.arrivalNanos = resources.clock().getNanos();
         }
-        scheduleSession(sessionPair);
     }
 
     private boolean isPairAvailable() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The channels of all pairs. A round visits only the channels that have work. */
 final class Router {
-    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final ShardResources resources;
     private final PartitionLinks partitionLinks;
