@@ -19,3 +19,4 @@
 - **Still open:** Such a period ends at the fences, so its orders can trade between the answer and the end of the load. The gateway could only learn of the period from the pairs, whose fences need the load. Holding every answer for that
   would let an engine's logon timeout abandon each attempt of a slow load. `ShortLogonTest.shouldEndAnotherProtocolsGracePeriodBeforeTheAnswer` is expected to fail.
 - **Test:** `ShortLogonTest`, `FailoverTest.shouldEndAnotherProtocolsGracePeriodAtALogonThatIsClosedAfterItsAnswer`, `FailoverTest.shouldEndAGracePeriodAtALogonThatIsClosedAfterItsAnswer`, and `RolledBackLogTest.shouldEndAGracePeriodAtAResetThatIsClosedAfterItsAnswer`. The two tests of the earlier fix now start the period over another protocol, because only that still gives an early answer.
+- **Fourth fix:** [The answer now follows the login](fix-answer-precedes-login.md), which closes both open cases.

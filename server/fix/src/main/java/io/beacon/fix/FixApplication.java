@@ -6,10 +6,7 @@ import quickfix.UnsupportedMessageType;
 
 /** What a {@link FixSession} carries. Its durable state is in the session's log. */
 interface FixApplication {
-    /**
-     * If true, the client receives nothing until the application calls {@link LogonAnswer#onPairsFenced}, and {@link
-     * #close} does not wait for the commit of a Logout.
-     */
+    /** If true, {@link #close} does not wait for the commit of a Logout. */
     default boolean hasCancelOnDisconnect() {
         return false;
     }
@@ -24,7 +21,7 @@ interface FixApplication {
         return true;
     }
 
-    /** The Logon is valid, and the stored state is loaded. */
+    /** The Logon is valid, and the stored state is loaded. The client receives nothing until the application calls {@link LogonAnswer#releaseAnswer}. */
     void start();
 
     /** While this is false, the next application message and all input after it wait. */

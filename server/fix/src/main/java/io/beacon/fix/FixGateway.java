@@ -245,12 +245,12 @@ public final class FixGateway {
             GatewayShard binaryShard = requireNonNull(context.shardSource().get());
             LongSupplier positionSource = LogonOrder.createPositionSource(logon, connection, binaryShard);
             LogonPosition position = null;
-            DetachedLogin detachedLogin = null;
+            FencingLogin fencingLogin = null;
             if (!logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y")) {
                 position = new LogonPosition(started.node(), binaryShard, positionSource);
                 positionSource = position::getPosition;
-                detachedLogin =
-                        new DetachedLogin(environment, started.node(), logon.getValue(Password.FIELD), position);
+                fencingLogin = new FencingLogin(
+                        environment, started.node(), session, logon.getValue(Password.FIELD), position);
             }
             return new TradingSession(
                     session,
@@ -258,7 +258,7 @@ public final class FixGateway {
                     logon,
                     positionSource,
                     position,
-                    detachedLogin,
+                    fencingLogin,
                     started.node(),
                     started.pairs(),
                     context.settings());

@@ -392,8 +392,7 @@ final class FixSession {
         if (!protocol.isLoggedOn()) {
             closeAfterOutput();
         }
-        // The answer ends an earlier logon's grace period, which the pairs learn only after their fences.
-        logonAnswer.finishAnswer(!closing, application.hasCancelOnDisconnect() || history.gracePeriodPossible());
+        logonAnswer.finishAnswer(!closing);
     }
 
     /** The stored state is current. */

@@ -7,7 +7,7 @@ import quickfix.field.ResetSeqNumFlag;
 
 /**
  * Decides when an authenticated Logon is answered or refused, and when the client may receive the answer. The session's output is
- * suspended until the key is confirmed and, where the answer promises that, until the pairs have fenced earlier logins.
+ * suspended until the key is confirmed and no grace period of an earlier login can be running. With CancelOnDisconnect, the pairs must also have that flag.
  */
 final class LogonAnswer {
     /** Another gateway may reach the journal, so a Logon does not wait for it as long as for a slow session load. */
@@ -24,9 +24,8 @@ final class LogonAnswer {
 
     private long journalSilenceMillis;
     private boolean created;
-    private boolean acceptanceDurable;
     private boolean keyConfirmed;
-    private boolean awaitingFences;
+    private boolean awaitingLogin;
 
     LogonAnswer(
             FixConnection connection,
@@ -53,11 +52,6 @@ final class LogonAnswer {
     /** Returns whether the client can receive the answer, and the messages after it. */
     boolean isReleased() {
         return created && !output.isSuspended();
-    }
-
-    /** Returns whether the client may have received an answer that accepts its Logon. */
-    boolean isAcceptanceSent() {
-        return acceptanceDurable && isReleased();
     }
 
     boolean isKeyConfirmed() {
@@ -114,17 +108,14 @@ final class LogonAnswer {
         created = true;
     }
 
-    /** Call it after QuickFIX/J has processed the Logon. If fencesRequired, the output is suspended until {@link #onPairsFenced}. */
-    void finishAnswer(boolean accepted, boolean fencesRequired) {
-        if (accepted) {
-            stored.log.runWhenDurable(() -> acceptanceDurable = true);
-        }
-        awaitingFences = accepted && fencesRequired;
+    /** Call it after QuickFIX/J has processed the Logon. If accepted, the output is suspended until {@link #releaseAnswer}. */
+    void finishAnswer(boolean accepted) {
+        awaitingLogin = accepted;
         updateSuspension();
     }
 
-    void onPairsFenced() {
-        awaitingFences = false;
+    void releaseAnswer() {
+        awaitingLogin = false;
         updateSuspension();
     }
 
@@ -162,6 +153,6 @@ final class LogonAnswer {
     }
 
     private void updateSuspension() {
-        output.setSuspended(awaitingFences || !keyConfirmed);
+        output.setSuspended(awaitingLogin || !keyConfirmed);
     }
 }

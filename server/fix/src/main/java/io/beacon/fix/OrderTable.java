@@ -73,7 +73,8 @@ final class OrderTable {
         if (placement && outcome.placement() != Placement.RESTING) {
             return true;
         }
-        return openOrders.size() < maxStoredOrderCount + (outcome.filledQuantity() > 0 ? TRADING_ORDER_RESERVE_COUNT : 0);
+        return openOrders.size()
+                < maxStoredOrderCount + (outcome.filledQuantity() > 0 ? TRADING_ORDER_RESERVE_COUNT : 0);
     }
 
     /** Call it once order has finished matching. Removes it and returns true if it is of another protocol, and beyond the reserve. */

@@ -54,7 +54,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final @Nullable LogonPosition position;
 
     /** Null with cancel-on-disconnect. */
-    private final @Nullable DetachedLogin detachedLogin;
+    private final @Nullable FencingLogin fencingLogin;
 
     private final TradingState state;
     private final RequestParser parser;
@@ -79,9 +79,6 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     private @Nullable Session core;
 
-    /** Whether detachedLogin has taken core over. */
-    private boolean detached;
-
     /** Whether the pairs are fenced, and may not have committed the end of an earlier grace period. */
     private boolean awaitingDeadlines;
 
@@ -105,7 +102,7 @@ final class TradingSession implements FixApplication, SessionTransport {
             InboundMessage logon,
             LongSupplier positionSource,
             @Nullable LogonPosition position,
-            @Nullable DetachedLogin detachedLogin,
+            @Nullable FencingLogin fencingLogin,
             GatewayShard node,
             PairIndex pairs,
             FixSettings settings) {
@@ -113,7 +110,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         this.node = node;
         this.positionSource = positionSource;
         this.position = position;
-        this.detachedLogin = detachedLogin;
+        this.fencingLogin = fencingLogin;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         cancelGraceMillis = LogonChecks.getCancelGraceMillis(logon);
@@ -159,6 +156,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         if (startDeferred) {
             return;
         }
+        closeFencingLogin();
         cursorCheck.startLogin();
         importedPairs.startLogin();
         pairListCheck.cancelCheck();
@@ -256,6 +254,8 @@ final class TradingSession implements FixApplication, SessionTransport {
     public void onTick() {
         if (core != null) {
             core.recordInput();
+        } else if (fencingLogin != null) {
+            fencingLogin.onTick();
         }
         if (isLoginOutdated() || cursorCheck.isLoginInvalid()) {
             session.getConnection().schedulePoll();
@@ -276,18 +276,20 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public void close() {
-        if (!detached && detachedLogin != null && session.getLogonAnswer().isAcceptanceSent()) {
-            detachedLogin.finishLogin(
-                    core, LogonOrder.createLoginNonce(session.getLog().getWriterEpoch(), Integer.MAX_VALUE));
-            detached = true;
-        }
+        closeFencingLogin();
         closeLogin();
+    }
+
+    private void closeFencingLogin() {
+        if (fencingLogin != null) {
+            fencingLogin.close();
+        }
     }
 
     private void closeLogin() {
         detailLoader.closeReader();
         cursorCheck.closeReader();
-        if (core != null && !detached) {
+        if (core != null) {
             core.close();
         }
     }
@@ -306,7 +308,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public long selectLoginNonce(long positiveRandomNonce) {
         return loginOrdered
-                ? LogonOrder.createLoginNonce(session.getLog().getWriterEpoch(), positiveRandomNonce)
+                ? LogonOrder.createLoginNonce(session.getLog().getWriterEpoch(), positiveRandomNonce | 1)
                 : positiveRandomNonce;
     }
 
@@ -323,11 +325,26 @@ final class TradingSession implements FixApplication, SessionTransport {
         return true; // A command is submitted only after the log has its request.
     }
 
+    /** If no other login lies between this one and the log's last, the log knows every grace period, so the answer need not wait for a pair. */
+    @Override
+    public void onGenerationAssigned(int generation) {
+        if (!cancelOnDisconnect
+                && generation == state.getGeneration() + 1
+                && !session.getHistory().gracePeriodPossible()) {
+            session.runUnlessClosing(session.getLogonAnswer()::releaseAnswer);
+        }
+    }
+
     @Override
     public void onPairsFenced() {
         resuming = true;
-        awaitingDeadlines = session.getHistory().gracePeriodPossible();
-        session.runUnlessClosing(session.getLogonAnswer()::onPairsFenced);
+        session.runUnlessClosing(() -> {
+            if (requireNonNull(core).hasRunningDeadline()) {
+                session.setHistory(session.getHistory().withGracePeriodPossible(true));
+            }
+            awaitingDeadlines = session.getHistory().gracePeriodPossible();
+            session.getLogonAnswer().releaseAnswer();
+        });
     }
 
     @Override

@@ -136,7 +136,18 @@ class FailoverTest extends VenueTest {
     }
 
     @Test
-    void shouldEndAGracePeriodOnAHealthyPairAtAnAnsweredLogonWithoutOne() {
+    void shouldAnswerALogonWhileAPairIsUnavailableIfNoOtherLoginHasIntervened() {
+        RawClient first = logOn(1);
+        placeOrder(first, "other", BUY.replace("BTC-USD", "ETH-USD") + "|44=99|38=1");
+        first.disconnect();
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).pause();
+        venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).pause();
+
+        sendLogon(1, apiKey, first.nextNumber, "").expectMessage("35=A");
+    }
+
+    @Test
+    void shouldAnswerALogonOnceEveryPairHasEndedAnotherProtocolsGracePeriod() {
         RawClient first = sendLogon(0, apiKey, 1, "");
         first.expectMessage("35=A");
         placeOrder(first, "bid", BUY + "|44=99|38=1");
@@ -145,10 +156,13 @@ class FailoverTest extends VenueTest {
         startGracePeriodOverAnotherProtocol();
         venue.runForMillis(500);
         venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).pause();
-        venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).pause();
+        SimulatedProcess owner = venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1));
+        owner.pause();
 
-        sendLogon(0, apiKey, first.nextNumber, "").expectMessage("35=A");
-        venue.runForMillis(50);
+        RawClient second = sendLogon(0, apiKey, first.nextNumber, "");
+        second.expectNoMessage();
+        owner.resume();
+        second.expectMessage("35=A");
 
         seller.sendMessage("D", "11=hit|40=2|59=3|44=99|38=1|" + SELL);
         seller.expectMessage("150=0");

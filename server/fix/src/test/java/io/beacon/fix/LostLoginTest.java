@@ -216,7 +216,8 @@ class LostLoginTest extends VenueTest {
         venue.runForMillis(500);
         venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
         venue.world.getNetwork().cut("gateway-0", "partition-0");
-        RawClient earlier = logOn(1);
+        RawClient earlier = sendLogon(0, apiKey, 1, "");
+        venue.runForMillis(600);
         RawClient later = sendLogon(1, apiKey, 2, "|8013=Y");
         later.expectMessage("35=A");
         placeOrder(later, "bid", BUY + "|44=1|38=1");

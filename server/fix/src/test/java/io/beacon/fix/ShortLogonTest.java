@@ -113,7 +113,7 @@ class ShortLogonTest extends VenueTest {
         if (!entrySent) {
             venue.world.getNetwork().resetConnections("gateway-0", "partition-0", 1);
         }
-        logOnAgain(0, "");
+        sendUnansweredLogon();
         client.disconnect();
         venue.runForMillis(50);
         venue.world.getNetwork().resetConnections("partition-0", "gateway-0", 1);
@@ -193,15 +193,16 @@ class ShortLogonTest extends VenueTest {
     }
 
     @Test
-    void shouldAnswerAThreadsFirstLogonIfTheRegistryIsUnreachable() {
+    void shouldAnswerAThreadsFirstLogonOnceTheRegistryIsReachable() {
         client.disconnect();
         restartGateways();
         venue.world.getNetwork().cut("gateway-0", "partition-0");
 
-        client = sendLogon(0, apiKey, client.nextNumber, "");
-        venue.runForMillis(600);
+        sendUnansweredLogon();
+        venue.world.getNetwork().healAll();
 
-        assertThat(client.hasMessage("35=A")).isTrue();
+        client.expectMessage("35=A");
+        placeOrder(client, "next", BUY + "|44=98|38=1");
     }
 
     @Test
@@ -216,11 +217,10 @@ class ShortLogonTest extends VenueTest {
 
         client = connectClient(0);
         LateLogonTest.sendLogonWithMillis(client, apiKey);
-        client.expectMessage("35=A");
         venue.runForMillis(2000);
 
         BrokenPromiseException.checkPromise(
-                !client.hasMessage("35=5"), "the logon was refused because of a login that had ended before it");
+                !client.isClosed(), "the logon was refused because of a login that had ended before it");
     }
 
     @Test
@@ -233,12 +233,12 @@ class ShortLogonTest extends VenueTest {
         venue.world.getNetwork().cut("gateway-0", "partition-0");
         restartGateways();
 
-        logOnAgain(0, "");
+        sendUnansweredLogon();
         venue.world.getNetwork().healAll();
         venue.runForMillis(3000);
 
         BrokenPromiseException.checkPromise(
-                !client.hasMessage("35=5"), "the logon was refused because of a login that had ended before it");
+                !client.isClosed(), "the logon was refused because of a login that had ended before it");
     }
 
     @Test
@@ -260,7 +260,7 @@ class ShortLogonTest extends VenueTest {
         client.disconnect();
         venue.runForMillis(500);
         venue.world.getNetwork().cut("gateway-0", "partition-0");
-        logOnAgain(0, "");
+        sendUnansweredLogon();
         client.disconnect();
         venue.runForMillis(100);
         venue.world.getNetwork().resetConnections("partition-0", "gateway-0", 1);
@@ -273,9 +273,6 @@ class ShortLogonTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the registry refuses the login after the answer, because the other login follows the SendingTime",
-            withExceptions = BrokenPromiseException.class)
     void shouldEndARecentGracePeriodOrRefuseTheLogonIfTheClientsClockIsBehind() {
         client.disconnect();
         venue.runForMillis(4000);
@@ -290,28 +287,24 @@ class ShortLogonTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "the registry refuses the login after the answer, because the gateway's cursor lacks the other login",
-            withExceptions = BrokenPromiseException.class)
-    void shouldEndAGracePeriodThatStartsDuringAnOutageOfTheRegistryLink() {
+    void shouldAnswerNoLogonThatLeavesAGracePeriodRunningAfterAnOutageOfTheRegistryLink() {
         client.disconnect();
         venue.world.getNetwork().cut("gateway-0", "partition-0");
         venue.world.getNetwork().cut("partition-0", "gateway-0");
         startGracePeriodOverAnotherProtocol(0);
 
-        logOnAgain(0, "");
-        client.disconnect();
+        sendUnansweredLogon();
         venue.world.getNetwork().healAll();
+        client.expectClose();
         venue.runForMillis(2000);
 
-        BrokenPromiseException.checkPromise(!trySellToBid(), "the bid filled after the answer to the Logon");
+        logOnAgain(0, "");
+        client.disconnect();
+
+        assertThat(trySellToBid()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the answer precedes the fences unless the session's log knows the grace period",
-            withExceptions = BrokenPromiseException.class)
     void shouldEndAnotherProtocolsGracePeriodBeforeTheAnswer() {
         prepareSlowLoad();
         startGracePeriodOverAnotherProtocol(500);
@@ -350,6 +343,13 @@ class ShortLogonTest extends VenueTest {
 
         client.expectMessage("35=A");
         client.expectMessage("11=other|150=4|58=DISCONNECTED");
+    }
+
+    /** Gateway 0 must not reach the registry. It has stopped waiting for the registry's position by the end. */
+    private void sendUnansweredLogon() {
+        client = sendLogon(0, apiKey, client.nextNumber, "");
+        venue.runForMillis(600);
+        assertThat(client.hasMessage("35=A")).isFalse();
     }
 
     private void logOnAgain(int gatewayIndex, String extraFields) {

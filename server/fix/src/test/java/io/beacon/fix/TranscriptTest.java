@@ -169,7 +169,9 @@ class TranscriptTest {
         }
 
         @Override
-        public void start() {}
+        public void start() {
+            session.getLogonAnswer().releaseAnswer();
+        }
 
         @Override
         public void onTick() {}

@@ -1,6 +1,7 @@
 package io.beacon.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
@@ -170,7 +171,9 @@ class UnstoredOrdersTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a fill does not have the order's earlier fills", withExceptions = BrokenPromiseException.class)
+    @ExpectedToFail(
+            value = "a fill does not have the order's earlier fills",
+            withExceptions = BrokenPromiseException.class)
     void shouldReportTheAveragePriceOfATakerThatRestsBeyondTheReserve() {
         String report = fillTakerThatRestsBeyondTheReserve();
 

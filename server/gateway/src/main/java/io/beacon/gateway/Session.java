@@ -51,7 +51,7 @@ public final class Session {
     private final SessionPairs pairs;
 
     private final ReportAssembler reports = new ReportAssembler(this::getTransport);
-    private SessionTransport transport;
+    private final SessionTransport transport;
     private State state = State.AWAITING_LOGIN;
     private @Nullable SessionLogin login;
     private int sessionId;
@@ -84,18 +84,6 @@ public final class Session {
 
     SessionTransport getTransport() {
         return transport;
-    }
-
-    /**
-     * Lets replacement receive the rest of a login whose fences have not all committed, and returns false at any other time. The
-     * session must then get no command.
-     */
-    public boolean tryReplaceTransport(SessionTransport replacement) {
-        boolean replaceable = login != null && !login.hasStartedReplay();
-        if (replaceable) {
-            transport = replacement;
-        }
-        return replaceable;
     }
 
     /** Returns whether a pair's last answer to this open login shows the running deadline of an earlier one. */

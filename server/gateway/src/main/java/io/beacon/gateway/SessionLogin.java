@@ -130,6 +130,7 @@ final class SessionLogin {
                     "previousGeneration=" + request.previousGeneration() + " is not below generation=" + generation);
         } else {
             session.assignGeneration(generation);
+            session.getTransport().onGenerationAssigned(generation);
             recordedHistoryId = RegistryEntries.getHistoryId(outcome);
             awaitBlocks(RegistryEntries.getBlockCount(outcome));
         }

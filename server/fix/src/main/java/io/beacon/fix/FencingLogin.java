@@ -1,7 +1,5 @@
 package io.beacon.fix;
 
-import static java.util.Objects.requireNonNull;
-
 import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
@@ -16,52 +14,46 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fences the pairs for a Logon without cancel-on-disconnect whose connection has closed after its answer. The answer precedes the
- * fences, which end a grace period of the key. The login ends at its fences, and the next logon replays any reports.
+ * A login without state for a Logon whose log takes long to load. It fences the key's pairs, which ends another protocol's grace period,
+ * so that the Logon can be answered before its real login starts. It ends at its fences, and ignores a refusal, which that login meets again.
  */
-final class DetachedLogin implements SessionTransport {
+final class FencingLogin implements SessionTransport {
     private final Environment environment;
     private final GatewayShard node;
+    private final FixSession session;
     private final String apiKey;
     private final LogonPosition position;
 
-    private long nonce;
+    private int waitedTickCount;
     private @Nullable Session core;
 
-    DetachedLogin(Environment environment, GatewayShard node, String apiKey, LogonPosition position) {
+    FencingLogin(
+            Environment environment, GatewayShard node, FixSession session, String apiKey, LogonPosition position) {
         this.environment = environment;
         this.node = node;
+        this.session = session;
         this.apiKey = apiKey;
         this.position = position;
     }
 
-    /**
-     * Takes over the connection's login, and closes it.
-     *
-     * @param started null if the connection has started no login
-     * @param lastNonce the highest nonce of the Logon's logins
-     */
-    void finishLogin(@Nullable Session started, long lastNonce) {
-        nonce = lastNonce;
-        core = started;
-        if (started == null) {
-            startLogin();
-        } else if (!started.tryReplaceTransport(this)) {
-            started.close();
-        } else {
-            // Its registry entry may have no position, so a repeat after a fault could end a later login.
-            environment.schedule(MAX_DELAY_NANOS, () -> {
-                if (!started.isClosed() && started.getGeneration() == 0) {
-                    started.close();
-                    startLogin();
-                }
-            });
+    /** Call it on each tick until the real login starts. A load that ends within a tick needs no second login. */
+    void onTick() {
+        LogonAnswer answer = session.getLogonAnswer();
+        if (answer.isCreated()
+                && !session.isClosing()
+                && !session.getHistory().gracePeriodPossible()
+                && ++waitedTickCount > 1
+                && answer.isKeyConfirmed()
+                && core == null) {
+            core = node.openSession(this);
+            core.startLogin(new LoginRequest(apiKey, false, 0, 0, 0, List.of(), 0));
         }
     }
 
-    private void startLogin() {
-        core = node.openSession(this);
-        core.startLogin(new LoginRequest(apiKey, false, 0, 0, 0, List.of(), 0));
+    void close() {
+        if (core != null) {
+            core.close();
+        }
     }
 
     @Override
@@ -74,9 +66,10 @@ final class DetachedLogin implements SessionTransport {
         return position.getPosition();
     }
 
+    /** Precedes the nonce of the Logon's real login. */
     @Override
     public long selectLoginNonce(long positiveRandomNonce) {
-        return nonce;
+        return LogonOrder.createLoginNonce(session.getLog().getWriterEpoch(), 0);
     }
 
     @Override
@@ -92,16 +85,17 @@ final class DetachedLogin implements SessionTransport {
 
     @Override
     public boolean isLoginAnswered() {
-        return true;
+        return session.getLogonAnswer().isReleased();
     }
 
     @Override
     public void onPairsFenced() {
-        environment.schedule(0, requireNonNull(core)::close);
+        session.runUnlessClosing(session.getLogonAnswer()::releaseAnswer);
+        environment.schedule(0, this::close);
     }
 
     @Override
-    public void sendLoginAccepted(Session session, List<PairCursor> cursors) {}
+    public void sendLoginAccepted(Session accepted, List<PairCursor> cursors) {}
 
     @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {}
