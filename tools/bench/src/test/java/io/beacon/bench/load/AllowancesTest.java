@@ -62,6 +62,6 @@ class AllowancesTest {
         Constructor<CommandRefusedException> constructor =
                 CommandRefusedException.class.getDeclaredConstructor(RefusalReason.class, boolean.class, String.class);
         constructor.setAccessible(true);
-        return constructor.newInstance(RefusalReason.values()[0], retryable, "test");
+        return constructor.newInstance(RefusalReason.OVERLOADED, retryable, "test");
     }
 }
