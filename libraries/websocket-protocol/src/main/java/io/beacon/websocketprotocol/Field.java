@@ -1,7 +1,7 @@
 package io.beacon.websocketprotocol;
 
-import com.fasterxml.jackson.core.io.SerializedString;
 import io.beacon.protocol.codec.OutcomeType;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
 /** The field names of all messages. */
@@ -115,8 +115,9 @@ public enum Field {
 
     public final String label = name().toLowerCase(Locale.ROOT);
 
-    @SuppressWarnings("ImmutableEnumChecker") // It only caches its encoded bytes.
-    public final SerializedString encodedLabel = new SerializedString(label);
+    /** The label in quotes, with the colon that follows it. */
+    @SuppressWarnings("ImmutableEnumChecker") // Nothing writes to it.
+    final byte[] encodedName = ('"' + label + "\":").getBytes(StandardCharsets.UTF_8);
 
     @SuppressWarnings("EnumOrdinal") // The index never leaves the process.
     public final int index = ordinal();

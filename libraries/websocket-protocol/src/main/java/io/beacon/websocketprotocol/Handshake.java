@@ -27,8 +27,9 @@ import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
-import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker13;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
@@ -80,8 +81,16 @@ public final class Handshake {
         URI uri = URI.create("ws://" + host + ":" + server.port() + "/");
         return new Handshake(
                 maxMessageBytes,
-                WebSocketClientHandshakerFactory.newHandshaker(
-                        uri, WebSocketVersion.V13, null, false, EmptyHttpHeaders.INSTANCE, maxMessageBytes));
+                new WebSocketClientHandshaker13(
+                        uri, WebSocketVersion.V13, null, false, EmptyHttpHeaders.INSTANCE, maxMessageBytes) {
+                    @Override
+                    protected WebSocketFrameDecoder newWebsocketDecoder() {
+                        return new FrameDecoder(WebSocketDecoderConfig.newBuilder()
+                                .expectMaskedFrames(false)
+                                .maxFramePayloadLength(maxMessageBytes)
+                                .build());
+                    }
+                });
     }
 
     public boolean isClient() {
@@ -141,9 +150,12 @@ public final class Handshake {
                         .maxFramePayloadLength(maxMessageBytes)
                         .closeOnProtocolViolation(false)
                         .build();
-                return new WebSocketServerHandshaker13("", null, config)
-                        .handshake(channel, (FullHttpRequest) message)
-                        .isSuccess();
+                return new WebSocketServerHandshaker13("", null, config) {
+                    @Override
+                    protected WebSocketFrameDecoder newWebsocketDecoder() {
+                        return new FrameDecoder(config);
+                    }
+                }.handshake(channel, (FullHttpRequest) message).isSuccess();
             }
         } catch (WebSocketHandshakeException e) {
             return false;

@@ -1,99 +1,90 @@
 package io.beacon.websocketprotocol;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one message at a time, with one generator and one buffer for all connections of a thread. */
+/**
+ * Writes one message at a time, with one buffer for all connections of a thread. The callers nest the values correctly.
+ * Jackson escapes strings and formats numbers; see journal/selloff-gateways.md for the cost of its generator.
+ */
 public final class JsonOutput {
-    private static final class Buffer extends ByteArrayOutputStream {
-        byte[] getArray() {
-            return buf;
-        }
-    }
-
-    /** One step of the generator. It writes to memory, so its IOException means a defect. */
-    private interface Step {
-        void run() throws IOException;
-    }
-
     private static final int MAX_LONG_LENGTH = 20;
+    private static final byte[] TRUE = "true".getBytes(UTF_8);
+    private static final byte[] FALSE = "false".getBytes(UTF_8);
 
-    private final Buffer buffer = new Buffer();
-    private final byte[] digits = new byte[MAX_LONG_LENGTH];
-    private final JsonGenerator generator;
+    private byte[] bytes = new byte[1 << 10];
+    private int length;
 
-    public JsonOutput() {
-        try {
-            generator = new JsonFactory().createGenerator(buffer).setRootValueSeparator(null);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
+    /** Whether the current object or array has an element. */
+    private boolean hasElement;
 
     public JsonOutput beginMessage(String type) {
-        buffer.reset();
+        length = 0;
+        hasElement = false;
         return beginObject().writeString(Field.TYPE, type);
     }
 
     /** Ends the message and sends it. */
     public void sendMessage(WebSocketStream stream) {
-        endMessage();
-        stream.sendText(buffer.getArray(), buffer.size());
+        endObject();
+        stream.sendText(bytes, length);
     }
 
     /** Ends the message and returns a copy of it. */
     public byte[] copyMessage() {
-        endMessage();
-        return buffer.toByteArray();
+        endObject();
+        return Arrays.copyOf(bytes, length);
     }
 
+    /** Begins an element of an array. */
     public JsonOutput beginObject() {
-        return runStep(generator::writeStartObject);
+        return beginElement().openContainer('{');
     }
 
     public JsonOutput beginObject(Field field) {
-        return writeName(field).beginObject();
+        return writeName(field).openContainer('{');
     }
 
     public JsonOutput endObject() {
-        return runStep(generator::writeEndObject);
+        return closeContainer('}');
     }
 
     public JsonOutput beginArray(Field field) {
-        return writeName(field).runStep(generator::writeStartArray);
+        return writeName(field).openContainer('[');
     }
 
     public JsonOutput endArray() {
-        return runStep(generator::writeEndArray);
+        return closeContainer(']');
     }
 
     public JsonOutput writeString(Field field, String value) {
-        return writeName(field).runStep(() -> generator.writeString(value));
+        return writeName(field).appendString(value);
     }
 
     public JsonOutput writeLabel(Field field, SerializableString label) {
-        return writeName(field).runStep(() -> generator.writeString(label));
+        return writeName(field)
+                .appendByte('"')
+                .appendBytes(label.asQuotedUTF8())
+                .appendByte('"');
     }
 
     public JsonOutput writeBoolean(Field field, boolean value) {
-        return writeName(field).runStep(() -> generator.writeBoolean(value));
+        return writeName(field).appendBytes(value ? TRUE : FALSE);
     }
 
     /** For counters, which stay far below 2^53. */
     public JsonOutput writeInteger(Field field, long value) {
-        return writeName(field).runStep(() -> generator.writeNumber(value));
+        return writeName(field).appendLong(value);
     }
 
     /** Writes a value that may need all 64 bits as a string, because a JavaScript number has 53. */
     public JsonOutput writeIdentifier(Field field, long value) {
-        int length = NumberOutput.outputLong(value, digits, 0);
-        return writeName(field).runStep(() -> generator.writeRawUTF8String(digits, 0, length));
+        return writeName(field).appendByte('"').appendLong(value).appendByte('"');
     }
 
     /** Writes nothing if value is 0. */
@@ -102,20 +93,20 @@ public final class JsonOutput {
     }
 
     public JsonOutput writeCursor(String symbol, long sequence) {
-        return runStep(() -> generator.writeNumberField(symbol, sequence));
+        return beginElement().appendString(symbol).appendByte(':').appendLong(sequence);
     }
 
     public JsonOutput writeCursorTimestamp(String symbol, long timestampNanos) {
-        return runStep(() -> generator.writeStringField(symbol, Long.toString(timestampNanos)));
+        return beginElement().appendString(symbol).appendByte(':').appendString(Long.toString(timestampNanos));
     }
 
     public JsonOutput writeLevel(String price, String quantity) {
-        return runStep(() -> {
-            generator.writeStartArray();
-            generator.writeString(price);
-            generator.writeString(quantity);
-            generator.writeEndArray();
-        });
+        return beginElement()
+                .appendByte('[')
+                .appendString(price)
+                .appendByte(',')
+                .appendString(quantity)
+                .appendByte(']');
     }
 
     public JsonOutput writeError(String code, boolean retryable, @Nullable String fieldName, String message) {
@@ -131,20 +122,64 @@ public final class JsonOutput {
                 Labels.formatLabel(error.code), error.code.isRetryable(), error.fieldName, error.getDescription());
     }
 
-    private void endMessage() {
-        endObject().runStep(generator::flush);
-    }
-
     private JsonOutput writeName(Field field) {
-        return runStep(() -> generator.writeFieldName(field.encodedLabel));
+        return beginElement().appendBytes(field.encodedName);
     }
 
-    private JsonOutput runStep(Step step) {
-        try {
-            step.run();
-            return this;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private JsonOutput beginElement() {
+        if (hasElement) {
+            appendByte(',');
+        }
+        hasElement = true;
+        return this;
+    }
+
+    private JsonOutput openContainer(char bracket) {
+        hasElement = false;
+        return appendByte(bracket);
+    }
+
+    private JsonOutput closeContainer(char bracket) {
+        hasElement = true;
+        return appendByte(bracket);
+    }
+
+    private JsonOutput appendString(String value) {
+        appendByte('"').reserveBytes(value.length());
+        for (int index = 0; index < value.length(); index++) {
+            char character = value.charAt(index);
+            if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+                String escaped = new String(JsonStringEncoder.getInstance().quoteAsString(value));
+                return appendBytes(escaped.getBytes(UTF_8)).appendByte('"');
+            }
+            bytes[length + index] = (byte) character;
+        }
+        length += value.length();
+        return appendByte('"');
+    }
+
+    private JsonOutput appendLong(long value) {
+        reserveBytes(MAX_LONG_LENGTH);
+        length = NumberOutput.outputLong(value, bytes, length);
+        return this;
+    }
+
+    private JsonOutput appendBytes(byte[] source) {
+        reserveBytes(source.length);
+        System.arraycopy(source, 0, bytes, length, source.length);
+        length += source.length;
+        return this;
+    }
+
+    private JsonOutput appendByte(char character) {
+        reserveBytes(1);
+        bytes[length++] = (byte) character;
+        return this;
+    }
+
+    private void reserveBytes(int count) {
+        if (count > bytes.length - length) {
+            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + count));
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.beacon.websocketprotocol;
 
-import static java.nio.ByteOrder.BIG_ENDIAN;
-
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Either end of a WebSocket on a CLIENT_STREAM connection. Netty's codecs parse the input in a channel without a socket,
  * so the connection keeps the environment's batching, flow control and encryption, and runs in the simulator. Output is
- * only a header and a payload, and bypasses that channel. Used on the environment's thread.
+ * only a header and a payload, and bypasses that channel, as does a whole ASCII text message on input. Used on the environment's thread.
  */
 public final class WebSocketStream extends ChannelInboundHandlerAdapter implements ConnectionHandler {
     public interface Listener {
@@ -69,15 +67,11 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
         CLOSING
     }
 
-    private static final int FINAL_FLAG = 0x80;
-    private static final int MASK_FLAG = 0x80;
-    private static final int TEXT_OPCODE = 1;
-    private static final int CLOSE_OPCODE = 8;
-    private static final int PING_OPCODE = 9;
-    private static final int PONG_OPCODE = 10;
-    private static final int LENGTH_16_MARKER = 126;
-    private static final int LENGTH_64_MARKER = 127;
-    private static final int MAX_HEADER_LENGTH = 14;
+    /** One thread's streams share these buffers, which so stay in the cache. */
+    private record OutputViews(UnsafeBuffer header, UnsafeBuffer payload) {}
+
+    private static final ThreadLocal<OutputViews> OUTPUT_VIEWS = ThreadLocal.withInitial(
+            () -> new OutputViews(new UnsafeBuffer(new byte[Frames.MAX_HEADER_LENGTH]), new UnsafeBuffer()));
 
     /** Closing a socket with unread input resets it, and the peer may then lose the message that says why. */
     private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -97,8 +91,8 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
     private final Environment environment;
     private final Handshake handshake;
     private final Listener listener;
-    private final UnsafeBuffer header = new UnsafeBuffer(new byte[MAX_HEADER_LENGTH]);
-    private final UnsafeBuffer payload = new UnsafeBuffer();
+    private final boolean client;
+    private final int maxMessageBytes;
     private final EmbeddedChannel decoders = new EmbeddedChannel();
     private @Nullable Connection connection;
     private State state = State.HANDSHAKE;
@@ -108,12 +102,15 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
     private long bytesSincePing;
     private long outstandingPingCount;
     private boolean inputFailed;
+    private boolean betweenMessages;
     private @Nullable Throwable listenerFailure;
 
     public WebSocketStream(Environment environment, Handshake handshake, Listener listener) {
         this.environment = environment;
         this.handshake = handshake;
         this.listener = listener;
+        client = handshake.isClient();
+        maxMessageBytes = handshake.getMaxMessageBytes();
     }
 
     /** Has no effect unless the handshake has completed and the stream is open. A client's bytes are overwritten. */
@@ -122,7 +119,7 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
             sendPing();
         }
         bytesSincePing += length;
-        sendFrame(TEXT_OPCODE, bytes, length);
+        sendFrame(Frames.TEXT_OPCODE, bytes, length);
     }
 
     /** Puts a ping between the messages after each intervalBytes of text. */
@@ -133,7 +130,7 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
     public void sendPing() {
         bytesSincePing = 0;
         outstandingPingCount++;
-        sendFrame(PING_OPCODE, new byte[0], 0);
+        sendFrame(Frames.PING_OPCODE, new byte[0], 0);
     }
 
     public boolean tryAdmit(long outputBudgetBytes) {
@@ -156,7 +153,7 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
         }
         boolean wasOpen = state == State.OPEN;
         int code = closeStatus.code();
-        sendFrame(CLOSE_OPCODE, new byte[] {(byte) (code >> Byte.SIZE), (byte) code}, Short.BYTES);
+        sendFrame(Frames.CLOSE_OPCODE, new byte[] {(byte) (code >> Byte.SIZE), (byte) code}, Short.BYTES);
         state = State.CLOSING;
         if (wasOpen && connection.getQueuedBytes() <= MAX_CLOSING_QUEUED_BYTES) {
             environment.schedule(CLOSE_TIMEOUT_NANOS, connection::close);
@@ -181,13 +178,39 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
 
     @Override
     public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
-        if (inputFailed) {
-            return;
+        int readLength = readAsciiMessages(buffer, offset, length);
+        if (!inputFailed && readLength < length) {
+            decodeInput(buffer, offset + readLength, length - readLength);
         }
+    }
+
+    /** Returns the length of the leading messages that need no decoder. */
+    private int readAsciiMessages(DirectBuffer buffer, int offset, int length) {
+        int readLength = 0;
+        while (betweenMessages && state == State.OPEN && !inputFailed) {
+            byte[] text = Frames.tryReadAsciiMessage(
+                    buffer, offset + readLength, length - readLength, !client, maxMessageBytes);
+            if (text == null) {
+                break;
+            }
+            readLength += Frames.getHeaderLength(text.length, !client) + text.length;
+            try {
+                listener.onText(text, 0, text.length);
+            } catch (RuntimeException | Error e) {
+                inputFailed = true;
+                throw e;
+            }
+        }
+        return readLength;
+    }
+
+    private void decodeInput(DirectBuffer buffer, int offset, int length) {
         receivedBytes += length;
         ByteBuf input = allocator.heapBuffer(length);
         buffer.getBytes(offset, input.array(), input.arrayOffset(), length);
         decoders.pipeline().fireChannelRead(input.writerIndex(length));
+        FrameDecoder decoder = decoders.pipeline().get(FrameDecoder.class);
+        betweenMessages = decoder != null && decoder.isBetweenMessages();
         // The environment decides what a defect in the listener stops; the pipeline would report it as bad input.
         if (listenerFailure instanceof Error error) {
             throw error;
@@ -198,8 +221,10 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
 
     @Override
     public long getBufferedBytes() {
-        return allocator.metric().usedHeapMemory()
-                + (state == State.HANDSHAKE ? receivedBytes * PARSED_HEADER_FACTOR : 0);
+        return betweenMessages
+                ? 0
+                : allocator.metric().usedHeapMemory()
+                        + (state == State.HANDSHAKE ? receivedBytes * PARSED_HEADER_FACTOR : 0);
     }
 
     @Override
@@ -295,7 +320,7 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
             listener.onRequestedPong();
         } else {
             if (frame instanceof PingWebSocketFrame) {
-                sendFrame(PONG_OPCODE, ByteBufUtil.getBytes(content), content.readableBytes());
+                sendFrame(Frames.PONG_OPCODE, ByteBufUtil.getBytes(content), content.readableBytes());
             }
             listener.onControlFrame();
         }
@@ -314,28 +339,17 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
         if (state != State.OPEN || connection == null) {
             return;
         }
-        int maskFlag = handshake.isClient() ? MASK_FLAG : 0;
-        int headerLength = Short.BYTES;
-        header.putByte(0, (byte) (FINAL_FLAG | opcode));
-        if (length < LENGTH_16_MARKER) {
-            header.putByte(1, (byte) (maskFlag | length));
-        } else if (length <= Character.MAX_VALUE) {
-            header.putByte(1, (byte) (maskFlag | LENGTH_16_MARKER));
-            header.putShort(headerLength, (short) length, BIG_ENDIAN);
-            headerLength += Short.BYTES;
-        } else {
-            header.putByte(1, (byte) (maskFlag | LENGTH_64_MARKER));
-            header.putLong(headerLength, length, BIG_ENDIAN);
-            headerLength += Long.BYTES;
+        int mask = client ? environment.getRandom().nextInt() : 0;
+        if (client) {
+            var unused = Frames.applyMask(bytes, length, mask);
         }
-        if (handshake.isClient()) {
-            header.putInt(headerLength, environment.getRandom().nextInt());
-            for (int index = 0; index < length; index++) {
-                bytes[index] = (byte) (bytes[index] ^ header.getByte(headerLength + index % Integer.BYTES));
-            }
-            headerLength += Integer.BYTES;
-        }
-        payload.wrap(bytes);
-        connection.send(header, headerLength, payload, 0, length);
+        OutputViews views = OUTPUT_VIEWS.get();
+        views.payload().wrap(bytes);
+        connection.send(
+                views.header(),
+                Frames.writeHeader(views.header(), opcode, length, client, mask),
+                views.payload(),
+                0,
+                length);
     }
 }
