@@ -1,5 +1,11 @@
 package io.beacon.feed;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.ContinuationType;
+import io.beacon.protocol.CommandType;
+import io.beacon.protocol.ClientOrderTexts;
+import io.beacon.protocol.OptionalFields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.matching.BookReader;
@@ -53,10 +59,12 @@ class BookFollowerTest {
     private final Map<BookFollower, Levels> levelsByFollower = new HashMap<>();
     private SplittableRandom random;
     private int commandCount;
+    private boolean usesTexts;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void shouldRemoveOrdersWithTheEntryThatCancelsThem(long seed) {
+    @CsvSource({"1, false", "2, false", "3, true"})
+    void shouldRemoveOrdersWithTheEntryThatCancelsThem(long seed, boolean withTexts) {
+        usesTexts = withTexts;
         random = new SplittableRandom(seed);
         fixture.addEntries(1);
         startFollower();
@@ -91,8 +99,9 @@ class BookFollowerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2})
-    void shouldFollowAnUncrossFromACheckpointInItsMiddle(long seed) {
+    @CsvSource({"1, false", "2, false", "3, true"})
+    void shouldFollowAnUncrossFromACheckpointInItsMiddle(long seed, boolean withTexts) {
+        usesTexts = withTexts;
         random = new SplittableRandom(seed);
         fixture.addEntries(1);
         startFollower();
@@ -208,12 +217,32 @@ class BookFollowerTest {
     private void applyEntries(int entryCount, Consumer<EntryEncoder> encoder) {
         for (int remainingCount = entryCount; remainingCount > 0; remainingCount -= 100) {
             int count = Math.min(100, remainingCount);
-            UnsafeBuffer entries = new UnsafeBuffer(new byte[count * Records.ENTRY_LENGTH]);
-            for (int index = 0; index < count; index++) {
-                encoder.accept(new EntryEncoder().wrap(entries, index * Records.ENTRY_LENGTH));
+            UnsafeBuffer entries = new UnsafeBuffer(new byte[2 * count * Records.ENTRY_LENGTH]);
+            int offset = 0;
+            for (int index = 0; index < count; index++, offset += Records.ENTRY_LENGTH) {
+                UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
+                encoder.accept(new EntryEncoder().wrap(entry, 0));
+                if (usesTexts && tryAddText(entry, new UnsafeBuffer(entries, offset, Records.ENTRY_LENGTH))) {
+                    offset += Records.ENTRY_LENGTH;
+                }
+                entries.putBytes(offset, entry, 0, Records.ENTRY_LENGTH);
             }
-            fixture.applyEntries(entries, 0, count);
+            fixture.applyEntries(entries, 0, offset / Records.ENTRY_LENGTH);
         }
+    }
+
+    /** Writes a continuation for a command whose clientOrderId is odd. */
+    private static boolean tryAddText(UnsafeBuffer entry, UnsafeBuffer continuation) {
+        EntryDecoder command = new EntryDecoder().wrap(entry, 0);
+        CommandType type = CommandType.findForEntry(command.entryType());
+        if (type == null || !type.namesOrder() || command.clientOrderId() % 2 == 0) {
+            return false;
+        }
+        OptionalFields fields = new OptionalFields();
+        ClientOrderTexts.encodeText("order" + command.clientOrderId(), ContinuationType.CLIENT_ORDER_TEXT, fields);
+        fields.writeContinuation(ContinuationType.CLIENT_ORDER_TEXT.value(), entry, continuation);
+        new EntryEncoder().wrap(entry, 0).continuationCount((short) 1);
+        return true;
     }
 
     private EntryType selectType(List<EntryType> types) {

@@ -35,7 +35,10 @@ final class AdmissionQueue {
     private static final class Lane {
         final ArrayDeque<SessionPair> sessions = new ArrayDeque<>();
         final boolean refusable;
+
+        /** In entries, which the owner's credits count. A command with continuations has several. */
         int forwardedCount;
+
         int queuedCount;
 
         Lane(boolean refusable) {
@@ -135,7 +138,7 @@ final class AdmissionQueue {
     }
 
     void returnCredit(Slot forwarded) {
-        getLane(forwarded).forwardedCount--;
+        getLane(forwarded).forwardedCount -= forwarded.countSlots();
         creditReturned = true;
         if (forwarded == timedSlot) {
             timedSlot = null;
@@ -286,7 +289,7 @@ final class AdmissionQueue {
             fence.refusable = false;
             forwardCommand(cancels, fence); // It shares the command's turn, and may exceed the credits of the cancels.
         }
-        lane.forwardedCount++;
+        lane.forwardedCount += slot.countSlots();
         if (timedSlot == null) {
             timedSlot = slot;
             timedForwardNanos = resources.clock().getNanos();

@@ -55,6 +55,25 @@ class TextIdentifierTest {
         assertThat(cluster.getPair(2).countEntries(EntryType.CONTINUATION)).isEqualTo(2);
     }
 
+    @Test
+    void shouldChargeACreditForEachEntry() {
+        ScriptedPair pair = cluster.getPair(1);
+        pair.creditLimit = 10;
+        client.sendOrders(1, 1);
+        client.waitForResults();
+        pair.committing = false;
+
+        for (int index = 0; index < 10; index++) {
+            encodeOrder(1).clientOrderText("order-" + index);
+            client.sendMessage();
+        }
+        cluster.runForMillis(3);
+
+        assertThat(pair.uncommittedEntries).hasSize(10);
+        pair.committing = true;
+        assertThat(client.waitForResults()).hasSize(10).allMatch(result -> result.startsWith("ACCEPTED"));
+    }
+
     private NewOrderEncoder encodeOrder(int pairId) {
         return client.encodeOrder(pairId, Side.BUY, 100, 1).clientOrderId(ClientOrderTexts.NO_ID);
     }
