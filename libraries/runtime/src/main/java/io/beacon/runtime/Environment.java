@@ -118,4 +118,10 @@ public interface Environment extends LatencyRecorder {
 
     /** Returns the node's data directory. */
     Disk getDisk();
+
+    /** Has no effect. Only the classes of release 0.5.0 call it, which `simulate --previous-release` links with this interface. */
+    default void deferRound(long timeoutNanos) {}
+
+    /** Has no effect, like {@link #deferRound}. */
+    default void resumeRounds() {}
 }

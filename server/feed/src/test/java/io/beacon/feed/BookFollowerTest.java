@@ -1,17 +1,16 @@
 package io.beacon.feed;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.beacon.protocol.codec.EntryDecoder;
-import io.beacon.protocol.codec.ContinuationType;
-import io.beacon.protocol.CommandType;
-import io.beacon.protocol.ClientOrderTexts;
-import io.beacon.protocol.OptionalFields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.matching.BookReader;
+import io.beacon.protocol.ClientOrderTexts;
+import io.beacon.protocol.CommandType;
+import io.beacon.protocol.OptionalFields;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.ContinuationType;
+import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FundsRulesEntryEncoder;
@@ -27,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test's owner appends CONTINUE_SCANS only at random, so many reports stay pending. */
