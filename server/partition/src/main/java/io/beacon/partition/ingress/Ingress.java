@@ -144,13 +144,13 @@ public final class Ingress {
     }
 
     /** Discards the row unless its subscription is the link's current one, which has named this epoch. */
-    public void onCommandRow(ConsumerLink connection, CommandRow row) {
+    public void onCommandRow(ConsumerLink connection, CommandRow row, long arrivalNanos) {
         Subscription subscription = publisher.findSubscription(connection);
         if (subscription == null || subscription.getSubscriptionId() != row.subscriptionId) {
             return;
         }
         admission.recordDemand(
-                context.getNanos(), subscription.getDemand(), row.orderCount, row.cancelCount, row.offeredCount);
+                arrivalNanos, subscription.getDemand(), row.orderCount, row.cancelCount, row.offeredCount);
         if (subscription.hasCommandGap()) {
             return;
         }

@@ -38,9 +38,15 @@ final class PairLatencies {
 
         private void enterStage(long sequence) {
             if (sequence > enteredSequence) {
+                enterStage(sequence, clock.getAsLong());
+            }
+        }
+
+        private void enterStage(long sequence, long nanos) {
+            if (sequence > enteredSequence) {
                 enteredSequence = sequence;
                 batches.addLong(sequence);
-                batches.addLong(clock.getAsLong());
+                batches.addLong(nanos);
             }
         }
 
@@ -88,8 +94,8 @@ final class PairLatencies {
         sequencing = new StageTimer(LatencyStage.SEQUENCING, commit, startSequence);
     }
 
-    void recordQueued(long sequence) {
-        sequencing.enterStage(sequence);
+    void recordQueued(long sequence, long arrivalNanos) {
+        sequencing.enterStage(sequence, arrivalNanos);
     }
 
     void recordAppended(long sequence) {

@@ -18,9 +18,9 @@ class PairLatenciesTest {
 
     @Test
     void shouldTimeEachBatchThroughEachStage() {
-        latencies.recordQueued(103);
+        latencies.recordQueued(103, nowNanos);
         nowNanos = 10;
-        latencies.recordQueued(105);
+        latencies.recordQueued(105, nowNanos);
         nowNanos = 30;
         latencies.recordAppended(103);
         nowNanos = 70;
