@@ -2,6 +2,7 @@ package io.beacon.simulation;
 
 import static io.beacon.simulation.Choices.MICROSECOND;
 import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
 
 import io.beacon.cluster.Member;
 import java.util.Arrays;
@@ -28,6 +29,20 @@ enum AdmissionRegime {
         setNetworkLatency(load, 1, 3);
         load.setLoopCost(MILLISECOND, 10 * MICROSECOND);
         measureChange(load, () -> pauseRandomly(load.run, new Random(load.run.world.getMonotonicNanos())));
+    }),
+    /** The owner and two replicas replay recorded stalls, while the rate rises from 12 to 30. */
+    RECORDED_STALLS(8, 512, 12, load -> {
+        setNetworkLatency(load, 1, 3);
+        load.setLoopCost(2 * MILLISECOND, 10 * MICROSECOND);
+        load.sendFor(600);
+        load.startMeasurement();
+        FaultInjector injector = load.run.simulation.injector;
+        injector.replayStalls(load.run.source, StallTrace.BECOMES_SLOW, 4 * SECOND, 5 * SECOND);
+        injector.replayStalls(load.run.journals.get(0), StallTrace.SLOW_JOURNAL, 0, 5 * SECOND);
+        injector.replayStalls(load.run.journals.get(1), StallTrace.NOISY, 0, 5 * SECOND);
+        load.sendFor(1_000);
+        load.flow.ordersPerMillisecond = 30;
+        load.sendFor(2_000);
     }),
     /** One pause of 40 ms at three quarters of the matcher's capacity. */
     PAUSE_NEAR_CAPACITY(4, 32, 30, load -> {

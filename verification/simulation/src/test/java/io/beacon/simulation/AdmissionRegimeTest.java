@@ -13,6 +13,7 @@ class AdmissionRegimeTest {
             names = {
                 "PAUSES",
                 "STEAL_TIME",
+                "RECORDED_STALLS",
                 "PAUSE_NEAR_CAPACITY",
                 "PAUSE_NEAR_LOOP_CAPACITY",
                 "JOURNAL_PAUSES",
