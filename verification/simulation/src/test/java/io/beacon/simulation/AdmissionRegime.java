@@ -5,6 +5,7 @@ import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -65,6 +66,19 @@ enum AdmissionRegime {
                             journal -> load.run.pausePeriodically(journal, 60 * MILLISECOND, 300 * MILLISECOND)))),
     /** The time to a result rises from 2 to about 50 ms. */
     LONG_ROUND_TRIPS(4, 512, 10, load -> measureChange(load, () -> setNetworkLatency(load, 7, 9))),
+    /** The time to a commit rises from 1 to 80 ms. */
+    DISTANT_JOURNAL(4, 512, 5, load -> measureChange(load, () -> delayJournalLinks(load, 40))),
+    /** The same rise in eight steps, so that it looks like a lower capacity. */
+    RECEDING_JOURNAL(
+            4,
+            512,
+            5,
+            load -> measureChange(load, () -> {
+                for (int step = 1; step <= 8; step++) {
+                    delayJournalLinks(load, 5 * step);
+                    load.sendFor(20);
+                }
+            })),
     /** The rate rises from 2 to 30, on a network with long round trips. */
     DISTANT_SURGE(4, 512, 2, load -> {
         setNetworkLatency(load, 2, 4);
@@ -72,6 +86,21 @@ enum AdmissionRegime {
     }),
     /** 2,000 orders at once, which take about 25 ms. */
     SHORT_BURST(2, 64, 0, load -> measureBurst(load, 2_000)),
+    /** 3,000 orders at once, directly after the time to a result has risen to 20 ms. */
+    DISTANT_BURST(
+            2,
+            512,
+            0,
+            load -> measureChange(load, () -> {
+                delayJournalLinks(load, 5);
+                for (Member gateway : load.run.cluster.catalog.getMembers(Role.GATEWAY)) {
+                    load.run
+                            .world
+                            .getNetwork()
+                            .setLinkDelayNanos(load.run.source.host(), gateway.host(), 5 * MILLISECOND);
+                }
+                load.flow.sendOrders(3_000);
+            })),
     /** 10,000 orders at once, which would take 125 ms. */
     LONG_BURST(2, 64, 0, load -> measureBurst(load, 10_000)),
     /** 1.5 times the matcher's capacity of 40, with retries. */
@@ -234,6 +263,15 @@ enum AdmissionRegime {
     private static void slowJournalSyncs(AdmissionLoad load) {
         for (Member journal : load.run.journals) {
             load.run.cluster.getDisk(journal).setSyncLatencyNanos(5 * MILLISECOND, 5 * MILLISECOND);
+        }
+    }
+
+    private static void delayJournalLinks(AdmissionLoad load, int delayMillis) {
+        for (Member journal : load.run.journals) {
+            load.run
+                    .world
+                    .getNetwork()
+                    .setLinkDelayNanos(load.run.source.host(), journal.host(), delayMillis * MILLISECOND);
         }
     }
 

@@ -18,6 +18,8 @@ class AdmissionRegimeTest {
                 "PAUSE_NEAR_LOOP_CAPACITY",
                 "JOURNAL_PAUSES",
                 "LONG_ROUND_TRIPS",
+                "DISTANT_JOURNAL",
+                "DISTANT_BURST",
                 "DISTANT_SURGE",
                 "BESIDE_LOOP_OVERLOAD",
                 "BESIDE_JOURNAL_OVERLOAD",

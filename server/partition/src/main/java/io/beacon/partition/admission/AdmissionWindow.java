@@ -30,12 +30,18 @@ final class AdmissionWindow {
     private static final double MAX_PAUSE_NANOS = 200_000_000;
 
     /** The base delay rises by at most this share of the elapsed time, so it does not follow a growing queue. */
-    private static final double MAX_BASE_SLOPE = 0.02;
+    private static final double MAX_BASE_SLOPE = 0.01;
 
     private final WindowScale scale = new WindowScale();
 
     /** The time from an entry's arrival to its commit, without a queue. It is NaN before the first result, which casts to 0. */
     private double baseDelayNanos = Double.NaN;
+
+    /** The shortest such time since the start of the delay. A slower hop raises it at once, and a growing queue does not. */
+    private double minCommitDelayNanos = Double.NaN;
+
+    /** The time from an entry's arrival to its publication, in the last period with results. */
+    private double resultDelayNanos;
 
     private long gatewayRoundTripNanos;
     private double throughput;
@@ -49,6 +55,7 @@ final class AdmissionWindow {
     private boolean delayed;
 
     private boolean queued;
+    private boolean wasBacklogged;
 
     /** Decaying sums over the time of a delay. */
     private double delayedWork;
@@ -80,28 +87,38 @@ final class AdmissionWindow {
 
     /**
      * @param demandWork the work without a result, including that which waits in gateways
+     * @param pendingWork the part of it that has arrived
      * @param backlogged whether work waits for the matcher or the publisher
      * @param restricted whether the window limits a pair
      */
-    void endPeriod(long periodNanos, long roundTripNanos, double demandWork, boolean backlogged, boolean restricted) {
+    void endPeriod(
+            long periodNanos,
+            long roundTripNanos,
+            double demandWork,
+            double pendingWork,
+            boolean backlogged,
+            boolean restricted) {
         gatewayRoundTripNanos = roundTripNanos;
         overloaded &= restricted;
         gapNanos += periodNanos;
         updateRates(periodNanos, demandWork);
-        if (resultCount > 0) {
-            updateBaseDelay(periodNanos, commitDelaySumNanos / resultCount);
-        }
         if (periodWork > 0) {
             updateCapacity();
         }
+        if (resultCount > 0) {
+            updateBaseDelay(periodNanos, commitDelaySumNanos / resultCount);
+            resultDelayNanos = resultDelaySumNanos / resultCount;
+        }
         if (overloaded) {
-            scale.recordPeriod(periodNanos, periodWork, getDurationNanos(), backlogged, demandWork > getWork());
+            scale.recordPeriod(
+                    periodNanos, periodWork, getCapacity(), getDurationNanos(), backlogged, demandWork > getWork());
         } else {
             if (periodWork > 0 || resultCount > 0) {
-                detectOverload(demandWork, backlogged);
+                detectOverload(demandWork, pendingWork, backlogged);
             }
             scale.reset(delayed ? 0 : periodNanos);
         }
+        wasBacklogged = backlogged;
         periodWork = 0;
         resultCount = 0;
         resultDelaySumNanos = 0;
@@ -121,7 +138,7 @@ final class AdmissionWindow {
 
     /** Returns the time from a command's forwarding to its result if the window is full. */
     long getDurationNanos() {
-        long roundTripNanos = (long) baseDelayNanos + gatewayRoundTripNanos;
+        long roundTripNanos = getFixedDelayNanos() + gatewayRoundTripNanos;
         return (long) (getScaleFactor() * (TARGET_DELAY_NANOS + ROUND_TRIP_FACTOR * roundTripNanos));
     }
 
@@ -131,6 +148,10 @@ final class AdmissionWindow {
 
     double getScaleFactor() {
         return scale.getFactor();
+    }
+
+    private long getFixedDelayNanos() {
+        return Math.max((long) baseDelayNanos, (long) minCommitDelayNanos - ONSET_DELAY_NANOS);
     }
 
     private void updateRates(long periodNanos, double demandWork) {
@@ -150,6 +171,8 @@ final class AdmissionWindow {
         if (Double.isNaN(baseDelayNanos)) {
             baseDelayNanos = delayNanos;
         }
+        minCommitDelayNanos =
+                Double.isNaN(minCommitDelayNanos) ? delayNanos : Math.min(minCommitDelayNanos, delayNanos);
         double elapsedNanos = Math.min((double) periodNanos, AVERAGE_NANOS);
         double maxRiseNanos = overloaded ? 0 : MAX_BASE_SLOPE * elapsedNanos;
         baseDelayNanos += Math.min((delayNanos - baseDelayNanos) * elapsedNanos / AVERAGE_NANOS, maxRiseNanos);
@@ -162,19 +185,29 @@ final class AdmissionWindow {
         double decay = StrictMath.exp(-gapNanos / AVERAGE_NANOS);
         delayedWork = counted ? delayedWork * decay + periodWork : 0;
         delayedNanos = counted ? delayedNanos * decay + gapNanos : 0;
+        minCommitDelayNanos = counted ? minCommitDelayNanos : Double.NaN;
         gapNanos = 0;
     }
 
-    private void detectOverload(double demandWork, boolean backlogged) {
+    private void detectOverload(double demandWork, double pendingWork, boolean backlogged) {
         long maxDelayNanos = (long) baseDelayNanos + ONSET_DELAY_NANOS;
-        boolean demandHigh = demandWork > throughput * maxDelayNanos;
-        delayed = backlogged || resultDelaySumNanos > (double) resultCount * maxDelayNanos || (delayed && demandHigh);
-        queued = delayed && demandHigh;
+        boolean pendingHigh = pendingWork > throughput * maxDelayNanos;
+        delayed = backlogged || resultDelayNanos > maxDelayNanos || (delayed && pendingHigh);
+        queued = delayed && pendingHigh;
         if (!delayed) {
             delayedWork = 0;
             delayedNanos = 0;
+            minCommitDelayNanos = Double.NaN;
         }
-        overloaded = demandWork > getWork() + computeToleratedWork(backlogged);
+        // Without a queue, the rate shows only the demand or the credits of one round trip ago.
+        boolean queueVisible = backlogged && wasBacklogged;
+        double toleratedWork = computeToleratedWork(queueVisible);
+        overloaded = (queueVisible || resultDelayNanos > getFixedDelayNanos() + TARGET_DELAY_NANOS)
+                && demandWork > getWork() + toleratedWork;
+        if (overloaded && !queueVisible) {
+            // The delay may be that of a hop that is still getting slower, so the first window keeps it.
+            scale.raiseFactor(toleratedWork / getWork());
+        }
     }
 
     /** Returns the part of the demand that pauses or slower hops explain. */

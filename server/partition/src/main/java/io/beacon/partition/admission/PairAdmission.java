@@ -17,7 +17,8 @@ public final class PairAdmission {
     /** A shard's order credits on an idle pair. They grow with the results, so a burst cannot precede the first measurement. */
     private static final int INITIAL_CREDIT_COUNT = 256;
 
-    private static final int CREDIT_GROWTH_FACTOR = 2;
+    /** The credits are this multiple of the recent results, rounded up. Those of a burst then quadruple in each round trip. */
+    private static final double CREDIT_GROWTH_FACTOR = 2.25;
 
     /** A rate limit is exact, so it needs less queue than a measured capacity does. */
     private static final long PACED_DELAY_NANOS = 3_000_000;
@@ -276,6 +277,10 @@ public final class PairAdmission {
     /** Returns whether the pair's demand has recently exceeded its share of the window. */
     boolean isRestricted() {
         return restricted;
+    }
+
+    double computePendingWork() {
+        return pendingEntryCount * workMeter.getWorkPerEntry();
     }
 
     /** Returns the work of the commands without a result, here and in the gateways. */

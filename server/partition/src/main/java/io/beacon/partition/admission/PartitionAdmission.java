@@ -85,16 +85,18 @@ public final class PartitionAdmission {
 
     private void endPeriod(Group group, long nowNanos, long periodNanos) {
         double demandWork = 0;
+        double pendingWork = 0;
         boolean backlogged = false;
         boolean restricted = false;
         for (int index = 0; index < group.pairs.size(); index++) {
             PairAdmission pair = group.pairs.get(index);
             pair.endPeriod(nowNanos);
             demandWork += pair.computeDemandWork();
+            pendingWork += pair.computePendingWork();
             backlogged |= pair.isBacklogged();
             restricted |= pair.isRestricted();
         }
-        group.window.endPeriod(periodNanos, gatewayRoundTripNanos, demandWork, backlogged, restricted);
+        group.window.endPeriod(periodNanos, gatewayRoundTripNanos, demandWork, pendingWork, backlogged, restricted);
     }
 
     private boolean grantWork(Group group, long nowNanos, double meanCapacity) {

@@ -7,6 +7,7 @@ package io.beacon.partition.admission;
  */
 final class WindowScale {
     private static final double STEP_FACTOR = 1.4;
+    private static final double MAX_DELAY_RATIO = 1.5;
     private static final double MIN_GAIN_FACTOR = 1.15;
 
     /** A window of this duration misses the bound on a response, so it grows only if the throughput is nearly proportional to it. */
@@ -27,6 +28,7 @@ final class WindowScale {
     private long backloggedNanos;
     private long fullNanos;
     private long measuredWork;
+    private double expectedWork;
 
     double getFactor() {
         return factor;
@@ -39,11 +41,18 @@ final class WindowScale {
         startInterval();
     }
 
-    /** Call during an overload. full is whether the demand exceeds the window. */
-    void recordPeriod(long periodNanos, long work, long durationNanos, boolean backlogged, boolean full) {
+    /** The trials then reduce the window step by step. */
+    void raiseFactor(double multiplier) {
+        factor *= Math.max(1, multiplier);
+    }
+
+    /** Call during an overload. capacity is the rate that the window assumes, and full is whether the demand exceeds the window. */
+    void recordPeriod(
+            long periodNanos, long work, double capacity, long durationNanos, boolean backlogged, boolean full) {
         if (elapsedNanos >= durationNanos) {
             measuredNanos += periodNanos;
             measuredWork += work;
+            expectedWork += capacity * periodNanos;
             backloggedNanos += backlogged ? periodNanos : 0;
             fullNanos += full ? periodNanos : 0;
         }
@@ -56,7 +65,12 @@ final class WindowScale {
         if (2 * backloggedNanos > measuredNanos) {
             nextFactor = Math.max(1, factor / STEP_FACTOR); // A backlog shows that the window is large enough.
         } else if (2 * fullNanos > measuredNanos) {
-            nextFactor = selectFactor(rate, durationNanos);
+            // By Little's law, this is the time to a result divided by the duration. Above 1, the window keeps
+            // shrinking.
+            double delayRatio = expectedWork / measuredWork;
+            nextFactor = delayRatio > MAX_DELAY_RATIO
+                    ? factor * delayRatio * STEP_FACTOR
+                    : selectFactor(rate, durationNanos);
         }
         previousFactor = factor;
         previousRate = rate;
@@ -77,5 +91,6 @@ final class WindowScale {
         backloggedNanos = 0;
         fullNanos = 0;
         measuredWork = 0;
+        expectedWork = 0;
     }
 }

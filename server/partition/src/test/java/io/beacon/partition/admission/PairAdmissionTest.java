@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits take 1 ms, so the credits are those of 14 ms. A limit may differ by an eighth, because small changes are not sent. */
 class PairAdmissionTest {
@@ -124,10 +125,10 @@ class PairAdmissionTest {
 
         pair.overloadMatcher(100);
         pair.backlogged = false;
-        pair.commitDelayNanos = 14 * MILLISECOND;
+        growCommitDelay(16);
         runRounds(40);
 
-        assertOrderCreditLimit(pair, 650);
+        assertOrderCreditLimit(pair, 750);
         assertThat(otherGroupPair.admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
     }
 
@@ -233,9 +234,8 @@ class PairAdmissionTest {
     void shouldUndoAReductionThatCostsThroughput() {
         pair.entriesPerRound = 100;
         runRounds(500);
-        pair.commitDelayNanos = 60 * MILLISECOND;
         pair.orderCounts[0] = 20_000;
-        runRounds(10);
+        growCommitDelay(60);
         assertThat(admission.getOrderCreditLimit()).isLessThan(2000);
 
         int creditMillis = 0;
@@ -253,24 +253,101 @@ class PairAdmissionTest {
     void shouldKeepAReductionThatCostsNoThroughput() {
         pair.entriesPerRound = 100;
         runRounds(500);
-        pair.commitDelayNanos = 14 * MILLISECOND;
         pair.orderCounts[0] = 20_000;
+        growCommitDelay(16);
 
         for (int round = 0; round < 200; round++) {
             runRounds(10);
-            assertThat(admission.getExpectedDelayMicros()).isBetween(14_000, 21_000);
+            assertThat(admission.getExpectedDelayMicros()).isBetween(14_000, 25_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 80})
+    void shouldGrantAllCreditsWithoutSaturation(int commitMillis) {
+        pair.entriesPerRound = 100;
+        runRounds(500);
+
+        pair.commitDelayNanos = commitMillis * MILLISECOND;
+        pair.orderCounts[0] = 100 * commitMillis;
+        for (int round = 0; round < 2000; round++) {
+            runRounds(1);
+            assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+            assertThat(admission.getExpectedDelayMicros()).isZero();
         }
     }
 
     @Test
-    void shouldIgnoreASingleSlowCommit() {
-        CommitLatencyMeter meter = new CommitLatencyMeter();
-        IntStream.range(0, 200).forEach(index -> meter.addSample(MILLISECOND));
+    void shouldNotLimitABusyEventLoopBetweenPauses() {
+        pair.entriesPerRound = 100;
+        runRounds(500);
 
-        meter.addSample(500 * MILLISECOND);
-        assertThat(meter.getAverageNanos()).isLessThan(3 * MILLISECOND / 2);
-        IntStream.range(0, 100).forEach(index -> meter.addSample(20 * MILLISECOND));
-        assertThat(meter.getAverageNanos()).isCloseTo(20 * MILLISECOND, withinPercentage(5));
+        for (int pause = 0; pause < 20; pause++) {
+            nowNanos += 19 * MILLISECOND;
+            pair.entriesPerRound = 2000;
+            runRounds(1);
+            assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+            pair.entriesPerRound = 100;
+            runRounds(3);
+        }
+    }
+
+    @Test
+    void shouldNotRaiseCreditsForTheDurationOfAPause() {
+        pair.overloadMatcher(100);
+        runRounds(150);
+
+        nowNanos += 99 * MILLISECOND;
+        pair.entriesPerRound = 200;
+        pair.backlogged = false;
+        runRounds(1);
+
+        assertThat(admission.getOrderCreditLimit()).isLessThan(1000);
+    }
+
+    @Test
+    void shouldRecoverAfterLongCommand() {
+        pair.overloadMatcher(0);
+        for (int round = 0; round < 305; round++) {
+            pair.totalWork += 400;
+            runRounds(1);
+        }
+        assertThat(admission.getOrderCreditLimit()).isOne();
+
+        pair.endOverload();
+        pair.entriesPerRound = 200;
+        runRounds(5);
+        assertThat(admission.getOrderCreditLimit()).isGreaterThan(600);
+        runRounds(25); // The work per entry forgets the long command.
+        assertOrderCreditLimit(pair, 200 * 14 / 3);
+        runRounds(75);
+        assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+    }
+
+    @Test
+    void shouldRaiseCreditsOnlyWhileCommitsAreConsistentlySlow() {
+        int usualLimit = measureCreditLimit(200, MILLISECOND);
+
+        assertThat(measureCreditLimit(1, 500 * MILLISECOND)).isCloseTo(usualLimit, withinPercentage(5));
+        assertThat(measureCreditLimit(3000, 20 * MILLISECOND)).isCloseTo(4 * usualLimit, withinPercentage(12.5));
+        assertThat(measureCreditLimit(300, MILLISECOND)).isCloseTo(usualLimit, withinPercentage(5));
+    }
+
+    @Test
+    void shouldLimitOnlyThePairThatSaturatesTheEventLoop() {
+        neighbor.entriesPerRound = 30;
+        pair.entriesPerRound = 100;
+        runRounds(500);
+
+        pair.overloadMatcher(100);
+        pair.backlogged = false;
+        neighbor.orderCounts[0] = 30 * 14;
+        growCommitDelay(20);
+        runRounds(40);
+
+        assertThat(admission.getExpectedDelayMicros()).isPositive();
+        assertThat(neighbor.admission.getOrderCreditLimit()).isGreaterThanOrEqualTo(1400);
+        assertThat(neighbor.admission.getExpectedDelayMicros()).isZero();
     }
 
     @Test
@@ -282,6 +359,28 @@ class PairAdmissionTest {
         runRounds(150);
 
         assertThat(admission.getExpectedDelayMicros()).isCloseTo(24_000, withinPercentage(1));
+    }
+
+    /** Applies the commit delay without an overload, and returns the limit of the overload that follows. */
+    private int measureCreditLimit(int roundCount, long commitDelayNanos) {
+        pair.entriesPerRound = 100;
+        pair.endOverload();
+        runRounds(150);
+        pair.commitDelayNanos = commitDelayNanos;
+        runRounds(roundCount);
+        pair.commitDelayNanos = roundCount == 1 ? MILLISECOND : commitDelayNanos;
+        pair.overloadMatcher(100);
+        runRounds(150);
+        return admission.getOrderCreditLimit();
+    }
+
+    /** Lengthens the commits of journal group 0 by 1 ms in each round, as a growing queue does. */
+    private void growCommitDelay(int finalMillis) {
+        while (pair.commitDelayNanos < finalMillis * MILLISECOND) {
+            pair.commitDelayNanos += MILLISECOND;
+            neighbor.commitDelayNanos = pair.commitDelayNanos;
+            runRounds(1);
+        }
     }
 
     private static void assertOrderCreditLimit(Load load, int expectedLimit) {
