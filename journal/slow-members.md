@@ -48,6 +48,12 @@ In the simulator, 20 simultaneous handoffs from a source with 40% of a CPU took 
 for two thirds of the time still loses its pairs by takeovers, as [evacuation.md](evacuation.md) found. Either way, one token pays for all pairs and their returns. That entry rejected this,
 because one false verdict would move a thousand pairs. Only pairs that have traded in the last half second move, which bounds the cost by the partition's activity.
 
+## The whole scenario
+
+A simulation with the members, zones and faults of `slow-machines`, but 60 pairs and a small hot book, had a p99 of 2 ms. The first second of the slow partition had 5 ms, that of the
+slow owner 6, and the two pauses 21 and 24. All other seconds had at most 3, those of the slow journal replica and of the returns included. One real run with lower rates, on a machine with four to five
+runnable threads per core, moved no pair for a fault: every member was stalled for about half of the time. The real scenario has not run on an idle machine yet.
+
 ## What failed
 
 - **The mean age of the gateway's oldest command** as the observed delay. Its 4 ms ticks see half of a wait, and few waits of a quiet partition. It confirmed a quota after 0.3 to 1.6 s,
@@ -68,7 +74,7 @@ lossy one's away. A coordinator that has missed most zones now needs a node outs
 | A witness reports the owner as unreachable | 1: the report that ended the gap was delayed | 3 |
 | **Its heartbeat 150 ms later still does, and late probes count for nothing meanwhile** | 0 | 2 |
 
-Both remaining orders came in the first 350 ms of the loss, when a long round and a lost probe looked like a pause.
+Both remaining orders came in the first 350 ms of the loss, when a long round and a lost probe looked like a pause. On real processes, 11 faults caused no order; with 0.5.0's rate of 1 in 10, that alone proves little.
 
 ## Not done
 

@@ -55,7 +55,6 @@ public final class OverloadDetector {
 
     private static final long CUTOVER_PAUSE_NANOS = MILLISECONDS.toNanos(10);
     private static final long DELAY_DECAY_MILLIS = 2_000;
-    private static final long LATENESS_DECAY_MILLIS = 1_000;
     private static final long SPEED_DECAY_MILLIS = 30_000;
     /** A measured capacity expires with a time constant of this multiple of its saturation's duration. */
     private static final int CAPACITY_DECAY_FACTOR = 10;
@@ -67,7 +66,6 @@ public final class OverloadDetector {
     private final MovingAverage peakSpeed = new MovingAverage(SPEED_DECAY_MILLIS);
     private final MovingAverage recentDelayNanos = new MovingAverage(DELAY_DECAY_MILLIS);
     private final MovingAverage delayedFraction = new MovingAverage(DELAY_DECAY_MILLIS);
-    private final MovingAverage lateFraction = new MovingAverage(LATENESS_DECAY_MILLIS);
     private double capacityDecayNanos = SPEED_DECAY_MILLIS * 1e6;
     private double saturatedCapacity = MAX_SPEED;
     private double saturatedSpeed = MAX_SPEED;
@@ -109,9 +107,6 @@ public final class OverloadDetector {
         unstalledNanos = commandsWaited && delayNanos >= CUTOVER_PAUSE_NANOS ? 0 : unstalledNanos + intervalNanos;
         pressure = classifyPressure(busy);
         delayedFraction.addSample(delayed ? 1 : 0, Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
-        lateFraction.addSample(
-                Math.max(0, 1 - (double) PARTITION_HEARTBEAT_INTERVAL_NANOS / intervalNanos),
-                Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
         busyFraction.addSample(busy, intervalNanos);
         matchingFraction.addSample((double) sample.matchingNanos() / intervalNanos, intervalNanos);
         servedRate.addSample(sampleRate, intervalNanos);
@@ -146,11 +141,6 @@ public final class OverloadDetector {
     /** Returns the recent fraction of time in which the partition's thread was working. */
     public double getBusyFraction() {
         return busyFraction.getValue();
-    }
-
-    /** Returns the recent fraction of time in which a report was overdue, by the partition's own clock. */
-    public double getLateFraction() {
-        return lateFraction.getValue();
     }
 
     public double getServedWorkPerSecond() {
