@@ -4,6 +4,11 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.journal.recovery.IncarnationVectors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.beacon.simulatedruntime.SimulatedNetwork;
+import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
+import io.beacon.protocol.Messages;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.client.JournalClient;
@@ -226,6 +231,49 @@ class WitnessTest {
         rollBackWithWitnesses(images);
 
         checkPromise(!group.isReady(0), "journal-0 votes without committed entries");
+    }
+
+    @Test
+    void shouldNotReportAWitnessedEntryThatIsNewerThanAPeersAnswer() {
+        SimulatedClient client = new SimulatedClient(group, 1);
+        Writer writer = client.takeOver(PAIR_ID);
+        writer.commitEntries(5);
+        String learnerHost = SimulatedGroup.getHostName(1);
+        SimulatedNetwork network = group.world.getNetwork();
+        network.setLinkDelayNanos(learnerHost, SimulatedGroup.getHostName(2), 5 * SimulatedGroup.MILLISECOND);
+        AtomicBoolean cut = new AtomicBoolean();
+        network.addDeliveryObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) != JournalRecoveryStateDecoder.TEMPLATE_ID) {
+                return;
+            }
+            long requestVector = Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset).requestVector();
+            // journal-0 is the first to answer the learner's registration.
+            if (IncarnationVectors.getIncarnation(requestVector, 1) == 2 && !cut.getAndSet(true)) {
+                network.cut(learnerHost, SimulatedGroup.getHostName(0));
+                network.cut(learnerHost, SimulatedGroup.getHostName(2));
+                network.cut(learnerHost, client.process.getHost().getName());
+            }
+        });
+        group.restartReplica(1);
+        group.waitUntil("the learner is cut off", cut::get);
+        writer.commitEntries(5);
+        group.world.runFor(SECOND / 2);
+        client.process.kill();
+        group.killReplica(2);
+        group.getDisk(2).wipe();
+        group.startReplica(2);
+        group.world.runFor(SECOND / 2);
+        assertThat(group.getNotReadyReason(1)).contains("waiting for journal-2");
+
+        network.isolate(SimulatedGroup.getHostName(0));
+        network.heal(learnerHost, SimulatedGroup.getHostName(2));
+        group.world.runFor(5 * SECOND);
+        network.healAll();
+        group.world.runFor(5 * SECOND);
+
+        assertThat(group.getNotReadyReason(1)).isNull();
+        group.waitUntilRedundant();
+        group.verifyLog(PAIR_ID);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.beacon.journal.recovery;
 
+import java.util.HashSet;
 import io.beacon.cluster.LossReporter;
 import io.beacon.journal.storage.PairLog;
 import io.beacon.journal.storage.ReplicaState;
@@ -28,6 +29,9 @@ public final class LossCheck {
     private final EntryLookup lookup;
     private final LossReporter reporter;
     private final Set<WitnessedEntry> lostEntries = new LinkedHashSet<>();
+
+    /** The peers' witnessed entries that the adopted logs have lacked at least once. */
+    private final Set<WitnessedEntry> missedEntries = new HashSet<>();
 
     /** The committed sequence at startup of the log that the witness names. */
     private final long loadedCommittedSequence;
@@ -63,6 +67,16 @@ public final class LossCheck {
     /** Returns null unless this disk holds a committed entry in whose place the peers have committed another. */
     public @Nullable String getConflictReason() {
         return conflictReason;
+    }
+
+    /**
+     * Returns whether the logs lack a peer's witnessed entry for the first time. It may have committed after the other peer's answer, so
+     * only answers that are requested from now on can show its loss.
+     */
+    boolean recordMissingEntries(List<WitnessedEntry> entries) {
+        return missedEntries.addAll(entries.stream()
+                .filter(entry -> !entry.equals(commits.getOwnEntry()) && !entry.hasPositionIn(state))
+                .toList());
     }
 
     /** Call once the learner has adopted its peers' logs. onComplete does not run after a conflict. */

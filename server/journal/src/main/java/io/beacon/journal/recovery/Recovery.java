@@ -473,6 +473,9 @@ public final class Recovery {
         }
         if (lastPairId < Integer.MAX_VALUE) {
             requestPage(lastPairId + 1);
+        } else if (lossCheck.recordMissingEntries(commits.listWitnessedEntries(storage, peers.listAnswers()))) {
+            peers.endRequests();
+            requestPage(Integer.MIN_VALUE);
         } else if (peers.hasOmittedPeer() && commits.findMissingEntry(storage, peers.listAnswers()) != null) {
             recoverFromBothPeers();
         } else if (!declarationCheck.finishCheck(peers.listLostPeers(), peers.listAnswers())) {

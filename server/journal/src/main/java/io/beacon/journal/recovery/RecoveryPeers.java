@@ -118,6 +118,11 @@ final class RecoveryPeers {
         peers.get(peerIndex).requestOutstanding = false;
     }
 
+    /** The answers to the outstanding requests will be ignored. */
+    void endRequests() {
+        peers.forEach(peer -> peer.requestOutstanding = false);
+    }
+
     void discardOutdatedAnswers() {
         for (Peer peer : peers) {
             // The peer has to store a raised generation, and to check its own disk against it.
