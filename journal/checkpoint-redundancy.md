@@ -39,6 +39,24 @@ and with a cause: the newest checkpoint of the group has disappeared, the last s
 The checkpoints are downloaded before the archive files. After them, a first backup of days would find only checkpoints beyond its end. Each run takes only the newest,
 and the earlier runs' are thinned, so a first backup costs one copy of the live state.
 
+## Result
+
+Four pairs with books of 5,000 orders, on real processes. Each figure is one run on a shared 32-core machine with a load average of 120 to 170, so the counts and CPU
+seconds matter more than the times. The pairs were idle and had a fresh checkpoint, which is the best case; a trading pair adds its usual interval.
+
+| | 0.5.0, 3.9M entries | 0.5.0, 19.9M | Now, 3.9M | Now, 19.9M |
+|---|---|---|---|---|
+| Checkpoint files after three replacements | 0 | 0 | 30 | 39 |
+| The next takeover: entries after the newest checkpoints | 3,910,083 | 19,898,933 | 106 | 106 |
+| The same: the partitions' CPU seconds; ms without an owner | 3.4; 1,784 | 8.7; 6,212 | 0.4; 119 | 0.2; 129 |
+| Restore: entries after the restored checkpoints | 3,910,080 | 19,898,930 | 103 | 103 |
+| The same: the partitions' CPU seconds from their start, less those of a cold start; ms without an owner | 4.5; 1,082 | 16.8; 3,833 | 4.3; 383 | 0.4; 263 |
+| CPU seconds of `journal restore` | 2.5 | 3.7 | 3.2 | 4.4 |
+| CPU seconds of a replaced replica, median of three | 8.3 | 11.9 | 8.4 | 12.3 |
+
+A cold start alone took 15 to 19 CPU seconds in these runs, so that difference has an error of about 4. The last two rows still grow with the log, because both copy every archive file.
+[An archive store](archive-store.md) would remove that.
+
 ## What failed
 
 - A replica published its inventory every 250 ms, also after a repair. The next replacement within that time looked like a loss to the owner, which stored a needless checkpoint.

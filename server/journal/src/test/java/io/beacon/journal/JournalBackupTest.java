@@ -116,6 +116,23 @@ class JournalBackupTest {
     }
 
     @Test
+    void shouldReplaceTheFilesOfAnEarlierSourceThatWasReplacedSince() throws Exception {
+        commitEntry();
+        updateBackup();
+        updateBackup();
+        stopReplica(0);
+        startReplica(file.getMember("journal-0"), directory.resolve("replacement"));
+        assertThat(updateBackup().get(0).member()).isEqualTo("journal-1");
+        stopReplica(0);
+        commitEntry();
+
+        assertThat(updateBackup().get(0).member()).isEqualTo("journal-0");
+
+        restoreReplica("journal-0", null);
+        assertRestoredLog("journal-0", 2);
+    }
+
+    @Test
     void shouldKeepABackupWhoseEntriesTheClusterLacks() throws Exception {
         commitEntry();
         List<Manifest> manifests = updateBackup();
@@ -172,6 +189,30 @@ class JournalBackupTest {
         Files.writeString(path, Files.readString(path).replace(manifest.lastFileSha256(), "0".repeat(64)));
 
         assertThatThrownBy(() -> restoreReplica("journal-2", null)).hasMessageContaining("not the file that");
+    }
+
+    @Test
+    void shouldAuditOnlyAPartOfTheEarlierFilesInEachRun() throws Exception {
+        Catalog catalog = file.getCatalog().withMinFeatureLevel(Feature.NEWEST_LEVEL);
+        startCheckpointServers(catalog);
+        for (int count = 0; count < 5; count++) {
+            commitEntry();
+            updateBackup();
+        }
+        byte[] intactContent = Files.readAllBytes(getBackupPath(3));
+        flipFirstBit(getBackupPath(3));
+        JournalBackup oneFilePerRun = new JournalBackup(directory.resolve("backup"), 1);
+
+        for (int auditedId = 1; auditedId <= 3; auditedId++) {
+            assertThat(Files.readAllBytes(getBackupPath(3))).isNotEqualTo(intactContent);
+            oneFilePerRun.updateBackup(client, catalog, catalogReader);
+        }
+        assertThat(getBackupPath(3)).hasBinaryContent(intactContent);
+
+        Files.delete(getBackupPath(2));
+        backup.updateBackup(client, catalog, catalogReader);
+        restoreReplica("journal-1", null);
+        assertRestoredLog("journal-1", 5);
     }
 
     @Test

@@ -4,19 +4,18 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.journal.recovery.IncarnationVectors;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.beacon.simulatedruntime.SimulatedNetwork;
-import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
-import io.beacon.protocol.Messages;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.recovery.IncarnationVectors;
 import io.beacon.journal.storage.JournalFiles;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.disk.DiskFile;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedNetwork;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -246,7 +246,8 @@ class WitnessTest {
             if (Messages.getTemplateId(buffer, offset) != JournalRecoveryStateDecoder.TEMPLATE_ID) {
                 return;
             }
-            long requestVector = Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset).requestVector();
+            long requestVector = Messages.wrapMessage(new JournalRecoveryStateDecoder(), buffer, offset)
+                    .requestVector();
             // journal-0 is the first to answer the learner's registration.
             if (IncarnationVectors.getIncarnation(requestVector, 1) == 2 && !cut.getAndSet(true)) {
                 network.cut(learnerHost, SimulatedGroup.getHostName(0));

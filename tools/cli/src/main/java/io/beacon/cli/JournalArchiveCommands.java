@@ -44,6 +44,7 @@ import picocli.CommandLine.Parameters;
 final class JournalArchiveCommands {
     private static final Logger LOG = LoggerFactory.getLogger(JournalArchiveCommands.class);
     private static final int DEFAULT_KEPT_FILE_COUNT = 1000;
+    private static final long AUDIT_MEBIBYTES = 256;
     private static final int COMPLETENESS_TIMEOUT_SECONDS = 30;
     private static final String KEEP_FILES_DESCRIPTION =
             "The newest files that are not offloaded. Default: " + DEFAULT_KEPT_FILE_COUNT + ".";
@@ -115,6 +116,12 @@ final class JournalArchiveCommands {
         @Parameters(paramLabel = "DIR", description = "A directory on this machine.")
         Path directory;
 
+        @Option(
+                names = "--verify-all",
+                description = "Read all earlier files of DIR again. Default: the next " + AUDIT_MEBIBYTES
+                        + " MiB of each group.")
+        boolean verifiesAll;
+
         @Mixin
         ClusterFileOption cluster;
 
@@ -125,7 +132,7 @@ final class JournalArchiveCommands {
         public Integer call() throws IOException {
             ClusterFile file = cluster.readFile();
             Catalog catalog = PairLookup.readCatalog(file);
-            JournalBackup backup = new JournalBackup(directory);
+            JournalBackup backup = new JournalBackup(directory, verifiesAll ? Long.MAX_VALUE : AUDIT_MEBIBYTES << 20);
             // Replicas on old disks agree with each other. The check is repeated before any manifest is replaced.
             CompletenessCheck completeness = new CompletenessCheck(file, catalog, COMPLETENESS_TIMEOUT_SECONDS);
             completeness.confirmPairs(catalog.pairs());

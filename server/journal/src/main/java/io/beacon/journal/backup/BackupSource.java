@@ -30,7 +30,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** A blocking client of one replica and its {@link BackupServer}. It is unusable after a {@link SourceException}. */
 final class BackupSource implements ConnectionHandler, AutoCloseable {
     /** A failure of the replica or of its connection, which another replica may not have. */
-    static final class SourceException extends IOException {
+    static class SourceException extends IOException {
         private static final long serialVersionUID = 1;
 
         SourceException(String message) {

@@ -7,6 +7,7 @@ import io.beacon.journal.backup.BackupSource.SourceException;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.JournalFiles.DamageException;
 import io.beacon.journal.storage.Marker;
+import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import org.agrona.collections.MutableLong;
 import org.slf4j.Logger;
@@ -22,11 +23,26 @@ public final class GroupBackup {
     /** A source of release 0.4.0 can answer before it has received entries that were in flight at the start. */
     private static final int MAX_ATTEMPT_COUNT = 3;
 
+    /** The earlier files are damaged at their end, or of another disk than the source has now. */
+    private static final class MismatchException extends SourceException {
+        private static final long serialVersionUID = 1;
+
+        MismatchException(String message) {
+            super(message);
+        }
+    }
+
+    private final long maxAuditBytes;
     private final BlockingClient client;
     private final RequiredEnds requiredEnds;
 
-    /** Asks the group's voters for their logs' ends. */
     public GroupBackup(BlockingClient client, Catalog catalog, int group) throws IOException {
+        this(client, catalog, group, Long.MAX_VALUE);
+    }
+
+    /** Asks the group's voters for their logs' ends. A copy reads about maxAuditBytes of the earlier files again. */
+    GroupBackup(BlockingClient client, Catalog catalog, int group, long maxAuditBytes) throws IOException {
+        this.maxAuditBytes = maxAuditBytes;
         this.client = client;
         requiredEnds = RequiredEnds.queryVoters(client, catalog, group);
     }
@@ -37,6 +53,18 @@ public final class GroupBackup {
 
     long getHistoryGeneration() {
         return requiredEnds.getHistoryGeneration();
+    }
+
+    /** As {@link #copyFrom}, for files that another copy has superseded. They are overwritten if replica cannot continue them. */
+    long copyOrReplace(Member replica, JournalFiles files) throws IOException {
+        try {
+            return copyFrom(replica, files);
+        } catch (MismatchException e) {
+            LOG.warn("overwriting a superseded copy that its replica cannot continue: member={}", replica.getName());
+            Marker.COPIED_ID.writeValue(files, 0);
+            files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
+            return copyFrom(replica, files);
+        }
     }
 
     /** Returns the last of the files that hold every entry committed before this instance was created. */
@@ -67,10 +95,10 @@ public final class GroupBackup {
                 throw createMismatchException(files, newestId);
             }
         } catch (DamageException e) {
-            throw new SourceException("the backup of journal-" + files.memberIndex()
+            throw new MismatchException("the backup of journal-" + files.memberIndex()
                     + " is damaged; use a new directory: " + e.getMessage());
         }
-        repairCopiedFiles(source, files, newestId);
+        auditCopiedFiles(source, files, newestId);
     }
 
     /**
@@ -105,10 +133,20 @@ public final class GroupBackup {
         return 0;
     }
 
-    /** Reads every file up to newestId as a restore would, and copies each damaged or missing one again. */
-    private static void repairCopiedFiles(BackupSource source, JournalFiles files, long newestId) throws IOException {
+    /**
+     * Reads files up to newestId as a restore would, and copies each damaged or missing one again. It continues after the last file of
+     * the previous run, so a run's time does not depend on the age of the backup.
+     */
+    private void auditCopiedFiles(BackupSource source, JournalFiles files, long newestId) throws IOException {
         ArchiveReader reader = new ArchiveReader(files);
-        for (long fileId = 1; fileId <= newestId; fileId++) {
+        long fileId = Marker.AUDITED_ID.readValue(files);
+        long auditedBytes = 0;
+        for (long fileCount = 0; fileCount < newestId; fileCount++) {
+            if (auditedBytes >= maxAuditBytes) {
+                Marker.AUDITED_ID.writeValue(files, fileId);
+                return;
+            }
+            fileId = fileId % newestId + 1;
             try {
                 reader.verifyFile(fileId);
             } catch (DamageException e) {
@@ -116,6 +154,7 @@ public final class GroupBackup {
                 files.writeVerifiedArchive(fileId, source.readFile(fileId));
                 reader.evictIndex(fileId);
             }
+            auditedBytes += files.readArchive(fileId, DiskFile::getSize);
         }
     }
 
@@ -133,8 +172,8 @@ public final class GroupBackup {
         files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
     }
 
-    private static SourceException createMismatchException(JournalFiles files, long fileId) {
-        return new SourceException("the backup does not match the files of journal-" + files.memberIndex()
+    private static MismatchException createMismatchException(JournalFiles files, long fileId) {
+        return new MismatchException("the backup does not match the files of journal-" + files.memberIndex()
                 + ", which may have been replaced or restored; use a new directory: fileId=" + fileId);
     }
 }

@@ -64,8 +64,15 @@ public final class JournalBackup {
     private static final String PENDING_MANIFEST_NAME = "backup.json.pending";
 
     private final Path directory;
+    private final long maxAuditBytes;
 
     public JournalBackup(Path directory) {
+        this(directory, Long.MAX_VALUE);
+    }
+
+    /** An update reads about maxAuditBytes of each group's earlier files again. In version 1, it reads all of them. */
+    public JournalBackup(Path directory, long maxAuditBytes) {
+        this.maxAuditBytes = maxAuditBytes;
         this.directory = directory;
     }
 
@@ -297,7 +304,9 @@ public final class JournalBackup {
     /** Copies from the replica of the previous backup, or else from the first other replica that is complete. */
     private Manifest copyGroup(BlockingClient client, Catalog catalog, int groupIndex, String startTime)
             throws IOException {
-        GroupBackup backup = new GroupBackup(client, catalog, groupIndex);
+        boolean writesVersion2 = catalog.isEnabled(Feature.CHECKPOINT_COPIES);
+        GroupBackup backup =
+                new GroupBackup(client, catalog, groupIndex, writesVersion2 ? maxAuditBytes : Long.MAX_VALUE);
         List<Member> group = catalog.getJournalGroup(groupIndex);
         List<Manifest> previous = listManifests(group);
         List<Member> sources = new ArrayList<>(group);
@@ -307,7 +316,8 @@ public final class JournalBackup {
                 .thenComparing(member -> !hasFile(member, JournalFiles.ARCHIVE_DIRECTORY)));
         StringJoiner refusals = new StringJoiner("; ");
         for (Member member : sources) {
-            if (!previous.isEmpty() && !hasFile(member, MANIFEST_NAME)) {
+            boolean superseded = !previous.isEmpty() && !hasFile(member, MANIFEST_NAME);
+            if (superseded) {
                 requireSameHistory(group, previous.get(0), backup.getHistoryGeneration());
                 LOG.warn(
                         "the previous backup's source cannot continue it, so another replica is copied: previousSource={}, source={}",
@@ -318,9 +328,20 @@ public final class JournalBackup {
             var unused = ClusterMarkers.verifyMarker(memberDirectory, catalog.clusterId());
             try (FileDisk disk = FileDisk.open(memberDirectory)) {
                 JournalFiles files = new JournalFiles(disk, member.index());
-                Manifest manifest = catalog.isEnabled(Feature.CHECKPOINT_COPIES)
-                        ? copyWithCheckpoints(client, backup, group, member, files, startTime)
-                        : new Manifest(1, member.getName(), backup.copyFrom(member, files), startTime, null, 0);
+                CheckpointBackup checkpoints = writesVersion2 ? new CheckpointBackup(client, disk) : null;
+                if (checkpoints != null) {
+                    checkpoints.downloadCheckpoints(group);
+                }
+                long lastFileId = superseded ? backup.copyOrReplace(member, files) : backup.copyFrom(member, files);
+                Manifest manifest = checkpoints == null
+                        ? new Manifest(1, member.getName(), lastFileId, startTime, null, 0)
+                        : new Manifest(
+                                FORMAT_VERSION,
+                                member.getName(),
+                                lastFileId,
+                                startTime,
+                                computeSha256(files.readWholeArchive(lastFileId)),
+                                checkpoints.publishCheckpoints(new GroupCopy(files, lastFileId)));
                 String problem = findMissingEntry(group, manifest, previous);
                 if (problem != null) {
                     throw new IOException("the new copy of " + member.getName() + " " + problem
@@ -336,22 +357,6 @@ public final class JournalBackup {
             }
         }
         throw new BackupSource.SourceException(refusals.toString());
-    }
-
-    private Manifest copyWithCheckpoints(
-            BlockingClient client,
-            GroupBackup backup,
-            List<Member> group,
-            Member source,
-            JournalFiles files,
-            String startTime)
-            throws IOException {
-        CheckpointBackup checkpoints = new CheckpointBackup(client, files.disk());
-        checkpoints.downloadCheckpoints(group);
-        long lastFileId = backup.copyFrom(source, files);
-        int pairCount = checkpoints.publishCheckpoints(new GroupCopy(files, lastFileId));
-        String digest = computeSha256(files.readWholeArchive(lastFileId));
-        return new Manifest(FORMAT_VERSION, source.getName(), lastFileId, startTime, digest, pairCount);
     }
 
     private static String computeSha256(ByteBuffer content) {

@@ -1,11 +1,11 @@
 package io.beacon.journal.recovery;
 
-import java.util.HashSet;
 import io.beacon.cluster.LossReporter;
 import io.beacon.journal.storage.PairLog;
 import io.beacon.journal.storage.ReplicaState;
 import io.beacon.protocol.EntryMark;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

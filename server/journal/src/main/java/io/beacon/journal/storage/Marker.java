@@ -12,6 +12,8 @@ public enum Marker {
     COMPARED_ID(JournalFiles.WAL_DIRECTORY, ".compared"),
     /** In a backup: the last file that is durable and verified. */
     COPIED_ID(JournalFiles.ARCHIVE_DIRECTORY, ".copied"),
+    /** In a backup: the last file that the audit has read, if a run has ended before it had read all. */
+    AUDITED_ID(JournalFiles.ARCHIVE_DIRECTORY, ".audited"),
     OFFLOADED_ID(JournalFiles.ARCHIVE_DIRECTORY, ".offloaded"),
     /** How many archive files are not offloaded. It is absent while the offload directory is not mounted. */
     KEPT_FILE_COUNT(JournalFiles.OFFLOAD_DIRECTORY, ".keep");
