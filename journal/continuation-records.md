@@ -71,3 +71,36 @@ The catalog's log and FIX's session log keep their own framing. Both are stored 
 - `ContinuationTest` requires that a `SEAL` and a takeover's `EPOCH_START` have directly followed a continuation.
 
 The first simulated order failed that check: a gateway drops a pair's reports until the login's first ack there, and the ack's own continuation precedes it.
+
+| Mutation | First detected by |
+|---|---|
+| `timeout-splits-command`: the sequencer puts an entry between a command's records | Seed 1, the trader's check |
+| `snapshot-omits-continuations` | Seed 5, the state hashes of a migration |
+| `resume-skips-continuations` | Seed 1, the trader's check |
+
+The first mutation was at first missed in 400 seeds, because it changed a method that commands had stopped using. A mutation that still applies is not proof that it still matters.
+
+## Speed
+
+`BeaconDriver` of 0.5.0 and of this build ran in one JVM, in alternating intervals of 50,000 commands. Each figure is one run's median ratio of their thread CPU times, as a rate against 0.5.0 with plain orders.
+The machine's load average was 50 to 270 on 32 cores, and it has no instruction counter. Five runs of 0.5.0 against itself gave 0.97 to 1.05, with a median of 1.03, so the figures cannot resolve 3%.
+
+| Plain orders | Runs | Median | Lowest | Highest |
+|---|---|---|---|---|
+| `SMALL` | 9 | 1.00 | 0.95 | 1.02 |
+| `LOGNORMAL` | 6 | 0.99 | 0.95 | 1.11 |
+| `DEEP` | 6 | 0.99 | 0.91 | 1.03 |
+
+A plain command adds two or three predictable branches on bytes that it has already loaded. Its entry and its order record are unchanged, and an unused side table has no page.
+
+| A text in every command (`-Dtexts=true`) | `SMALL`, 3 runs | `DEEP`, 2 runs |
+|---|---|---|
+| On the general path, which copies each entry | 0.38 to 0.42 | |
+| With a loop for routine commands with continuations | 0.47 to 0.52 | 0.25 |
+| Also remembering the last record of the side table; dropped | 0.49 to 0.51 | |
+| Also prefetching the side table, and no price level for a continuation | | 0.40 to 0.44 |
+
+The target for text identifiers is 0.7, which this misses. Such a command reads two entries, writes two outcomes, and changes a second hash table. These costs are not measured separately.
+The next things to try are the table's record index in the order, which needs 32 bits that the order lacks, and no continuation on the ack of a command whose gateway already has the text.
+
+A gateway charges a credit for each entry, because an owner measures its rate in entries.

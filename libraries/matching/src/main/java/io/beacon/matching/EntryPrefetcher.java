@@ -6,6 +6,8 @@ import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.protocol.codec.EntryType;
+
 /**
  * Fetches the lines that a group of entries will probably use. One entry follows a chain of dependent steps: bucket,
  * record, neighbors. One pass over the group for each step makes the cache misses of different entries overlap.
@@ -73,7 +75,7 @@ final class EntryPrefetcher {
         levelPrefetchers = new LevelPrefetcher[] {new LevelPrefetcher(book, BUY), new LevelPrefetcher(book, SELL)};
     }
 
-    void prefetchEntries(long firstEntry, int entryCount) {
+    void prefetchEntries(long firstEntry, int entryCount, long firstSequence) {
         locatedPageCount = NO_LOCATORS;
         long usedBytes = allocator.getUsedBytes();
         if (entryCount < MIN_ENTRY_COUNT || usedBytes < MIN_UNCACHED_BYTES || orderIndex.getPageCount() == 0) {
@@ -92,12 +94,19 @@ final class EntryPrefetcher {
         prefetchBuckets(firstEntry, entryCount, makerCount);
         locatedPageCount = orderIndex.getPageCount();
         int additionCount = selectAdditions(firstEntry, entryCount);
+        boolean hasFields = book.getFieldTable().getPageCount() > 0;
+        if (hasFields) {
+            additionCount = prefetchNewFieldsOutOfLine(firstEntry, additionCount, firstSequence);
+        }
         if (hasManySessions) {
             prefetchAccountEnds(additionCount);
         }
         int removalCount = prefetchOrders(entryCount + makerCount);
         prefetchSegments(firstEntry, additionCount);
         prefetchNeighbors(removalCount);
+        if (hasFields) {
+            book.getFieldTable().prefetchRecordsOutOfLine(book, candidates, removalCount);
+        }
         prefetchLevelEnds(firstEntry, additionCount);
         for (LevelPrefetcher levelPrefetcher : levelPrefetchers) {
             levelPrefetcher.loadPaths();
@@ -174,6 +183,21 @@ final class EntryPrefetcher {
             additionCount += (int) ((-price & ~price) >>> 63);
         }
         return additionCount;
+    }
+
+    /** Also removes the continuations, whose words are no prices, from additionPositions. Returns its new length. */
+    private int prefetchNewFieldsOutOfLine(long firstEntry, int additionCount, long firstSequence) {
+        int commandCount = 0;
+        for (int index = 0; index < additionCount; index++) {
+            int position = additionPositions[index];
+            long entry = getEntry(firstEntry, position);
+            if (EntryRecord.getContinuationCount(entry) != 0) {
+                book.getFieldTable().prefetchBucket(firstSequence + position);
+            }
+            additionPositions[commandCount] = position;
+            commandCount += EntryRecord.getRawEntryType(entry) == EntryType.CONTINUATION.value() ? 0 : 1;
+        }
+        return commandCount;
     }
 
     private void prefetchAccountEnds(int additionCount) {

@@ -124,7 +124,7 @@ final class EntryProcessor {
             prefetcher = new EntryPrefetcher(store.getAllocator(), sessions, book);
         }
         if (prefetcher != null) {
-            prefetcher.prefetchEntries(firstEntry, entryCount);
+            prefetcher.prefetchEntries(firstEntry, entryCount, outcomes.getEntrySequence() + 1);
         }
         int remainingBudget = workBudget;
         int position = 0;

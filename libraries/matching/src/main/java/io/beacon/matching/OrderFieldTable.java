@@ -112,6 +112,26 @@ final class OrderFieldTable extends RecordPool {
         }
     }
 
+    /** This and the next method fetch only the field of the first type, and require that the table has a page. */
+    void prefetchBucket(long orderId) {
+        recordsByKey.prefetchLine(HashIndex.getHomeIndex(locateFirstField(orderId)));
+    }
+
+    void prefetchRecordsOutOfLine(OrderBook book, int[] orderIndexes, int orderCount) {
+        for (int position = 0; position < orderCount; position++) {
+            long order = book.getAddress(orderIndexes[position]);
+            if (OrderRecord.hasOptionalFields(order)) {
+                prefetchBucket(OrderRecord.getOrderId(order));
+            }
+        }
+        for (int position = 0; position < orderCount; position++) {
+            long order = book.getAddress(orderIndexes[position]);
+            if (OrderRecord.hasOptionalFields(order)) {
+                prefetchLine(recordsByKey.findCandidate(locateFirstField(OrderRecord.getOrderId(order))));
+            }
+        }
+    }
+
     @Override
     void writeFields(ByteBuffer fields) {
         fields.putLong(stateHash);
@@ -124,6 +144,10 @@ final class OrderFieldTable extends RecordPool {
         stateHash = fields.getLong();
         super.readFields(fields);
         recordsByKey.readFields(fields);
+    }
+
+    private long locateFirstField(long orderId) {
+        return recordsByKey.locateKey(OptionalFields.getFirstType(TYPE_MASK), orderId);
     }
 
     private static long hashRecord(long record) {
