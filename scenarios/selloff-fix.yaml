@@ -1,5 +1,5 @@
 description: >-
-  selloff in which 40 brokers on FIX with TLS take the place of a tenth of the retail sessions. They send about 20,000 commands/s at
+  selloff in which 40 brokers on FIX with TLS take the place of a tenth of the retail sessions. They send about 13,000 commands/s at
   the peak. A QuickFIX/J client costs too much CPU time for one machine to send the whole retail load that way.
 
 cluster: {pairs: 100, partitions: 4, spares: 2, gateways: 2, tls: {enabled: true}}
