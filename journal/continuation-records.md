@@ -58,8 +58,8 @@ so a collision can reject an order but never cancels the wrong one.
 | Mass quote of 100 levels | A command with a type that may repeat: one record for each level, with its number, price and quantity, and one more for a text. That is at most 200 of the 254 continuations. The pending levels go in a paged table, because chunk 0 of a snapshot holds 1 KiB. The ack does not repeat them. |
 | Holds | A type `HOLD` with the account log's identifier and the amount. It is an order field, so each fill and cancellation carries the hold that it settles. The account log's own entries use the same framing. |
 
-A new order field touches the schema, `Continuations`, its rule in the matcher, `CommandFields`, the binary decoder and encoder, the Java client's `Order`, `Report` and session, and the decoder and encoder of each further protocol.
-That is 9 product files for the binary protocol, and 2 more for each of WebSocket, FIX, the exports and the sink. The gateway's queues, the links, the journal, the feeds, snapshots and resumes need no change.
+A new order field touches the schema, `Continuations`, its rule in the matcher, `CommandFields`, the binary decoder and encoder, and five classes of the Java client.
+That is 11 product files for the binary protocol. WebSocket, FIX, the exports and the sink need an estimated 2 more each, so a field on every surface exceeds the target of about 12. The gateway's queues, the links, the journal, the feeds, snapshots and resumes need no change.
 The field lists of JSON, the exports and the sink are not generated yet. They have no optional field, so a generator would have had no input.
 
 The catalog's log and FIX's session log keep their own framing. Both are stored formats that already end a transaction with a flag in its last entry, so sharing code would only add a format version.
