@@ -1,10 +1,14 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Below its capacity a partition refuses nothing. Above it, it serves its capacity with a short queue. */
 class AdmissionRegimeTest {
@@ -27,6 +31,15 @@ class AdmissionRegimeTest {
             })
     void shouldRefuseNothingBelowTheCapacity(AdmissionRegime regime) {
         assertThat(regime.measureResult(1).refusalCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a delay that keeps rising looks like a queue", withExceptions = BrokenPromiseException.class)
+    void shouldRefuseNothingWhileTheJournalGetsSlowerInSteps() {
+        for (long seed = 1; seed <= 6; seed++) {
+            long refusalCount = AdmissionRegime.RECEDING_JOURNAL.measureResult(seed).refusalCount();
+            checkPromise(refusalCount == 0, "refusalCount=" + refusalCount + ", seed=" + seed);
+        }
     }
 
     @ParameterizedTest
