@@ -14,8 +14,11 @@ import org.agrona.BitUtil;
  * share the rest. Memory, a large command and a catch-up cap the result. Has no I/O; used on the event loop.
  */
 public final class PairAdmission {
-    /** A shard's order credits on an idle pair. They grow with the results, so a burst cannot precede the first measurement. */
+    /** A shard's order credits on a new pair. They grow with the results, so a burst cannot precede the first measurement. */
     private static final int INITIAL_CREDIT_COUNT = 256;
+
+    /** The credits fall no further than this, so an ordinary pair that becomes idle sends nothing. */
+    private static final int RETAINED_CREDIT_COUNT = 1024;
 
     /** The credits are this multiple of the recent results, rounded up. Those of a burst then quadruple in each round trip. */
     private static final double CREDIT_GROWTH_FACTOR = 2.25;
@@ -313,7 +316,7 @@ public final class PairAdmission {
                 && (pendingEntryCount > 0
                         || !shards.isEmpty()
                         || restricted
-                        || burstCreditLimit > INITIAL_CREDIT_COUNT);
+                        || burstCreditLimit > RETAINED_CREDIT_COUNT);
         return !listed;
     }
 
@@ -332,8 +335,10 @@ public final class PairAdmission {
     /** The limit is a power of two, and falls late, so it rarely changes. */
     private void updateBurstCreditLimit() {
         int count = (int) Math.min(CREDIT_GROWTH_FACTOR * workMeter.getPeakEntryCount(), MAX_CREDIT_LIMIT);
-        if (count > burstCreditLimit || count < burstCreditLimit / 4) {
-            burstCreditLimit = BitUtil.findNextPositivePowerOfTwo(Math.max(count, INITIAL_CREDIT_COUNT));
+        if (count > burstCreditLimit) {
+            burstCreditLimit = BitUtil.findNextPositivePowerOfTwo(count);
+        } else if (count < burstCreditLimit / 4 && burstCreditLimit > RETAINED_CREDIT_COUNT) {
+            burstCreditLimit /= 2;
         }
     }
 

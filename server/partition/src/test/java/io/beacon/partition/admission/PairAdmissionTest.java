@@ -94,7 +94,7 @@ class PairAdmissionTest {
         runRounds(1000);
         assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
         runRounds(12_000);
-        assertThat(admission.getOrderCreditLimit()).isEqualTo(256);
+        assertThat(admission.getOrderCreditLimit()).isEqualTo(1024);
     }
 
     @Test
