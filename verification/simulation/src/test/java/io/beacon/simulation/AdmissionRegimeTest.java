@@ -34,10 +34,13 @@ class AdmissionRegimeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a delay that keeps rising looks like a queue", withExceptions = BrokenPromiseException.class)
+    @ExpectedToFail(
+            value = "a delay that keeps rising looks like a queue",
+            withExceptions = BrokenPromiseException.class)
     void shouldRefuseNothingWhileTheJournalGetsSlowerInSteps() {
         for (long seed = 1; seed <= 6; seed++) {
-            long refusalCount = AdmissionRegime.RECEDING_JOURNAL.measureResult(seed).refusalCount();
+            long refusalCount =
+                    AdmissionRegime.RECEDING_JOURNAL.measureResult(seed).refusalCount();
             checkPromise(refusalCount == 0, "refusalCount=" + refusalCount + ", seed=" + seed);
         }
     }

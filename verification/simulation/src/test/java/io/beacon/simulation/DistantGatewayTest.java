@@ -37,9 +37,10 @@ class DistantGatewayTest {
             value = "the credits follow the throughput during a pause",
             withExceptions = BrokenPromiseException.class)
     void shouldRefuseNoOrderBelowTheCapacityOfAPartitionWithLongPauses() {
-        long refusalCount = countRefusals(1, 40);
-
-        checkPromise(refusalCount == 0, "refusalCount=" + refusalCount);
+        for (long seed = 1; seed <= 8; seed++) {
+            long refusalCount = countRefusals(seed, 40);
+            checkPromise(refusalCount == 0, "refusalCount=" + refusalCount + ", seed=" + seed);
+        }
     }
 
     /** Pauses the owner for pauseMillis of every 100 ms. */
