@@ -483,6 +483,8 @@ class LateCatalogCopyTest {
         assertThatThrownBy(() -> addPair("NEW")).hasMessageContaining("journal groups [1]");
         assertThat(getCatalog().getTradingPairs()).hasSize(ScriptedCluster.PAIR_COUNT);
 
+        // The process of an added replica gets the members from a coordinator before it starts its node.
+        cluster.fileCatalog = cluster.fileCatalog.withMembers(getCatalog().members());
         replicas.forEach(cluster::startMember);
         cluster.runMillis(3_000);
         cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false));

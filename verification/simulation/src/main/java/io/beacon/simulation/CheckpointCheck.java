@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import java.util.Objects;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
@@ -138,7 +139,7 @@ final class CheckpointCheck {
             return "there is no leader";
         }
         for (PairDefinition pair : isEnabled() ? cluster.catalog.getTradingPairs() : List.<PairDefinition>of()) {
-            ClusterStatus.PairStatus pairStatus = status.findPair(pair.pairId());
+            ClusterStatus.PairStatus pairStatus = Objects.requireNonNull(status.findPair(pair.pairId()));
             long sequence = findReplicatedSequence(pair);
             long maxEntryCount = MAX_INTERVAL_COUNT
                     * Math.max(cluster.plan.partition().checkpointEntryCount(), 2 * pairStatus.restingOrderCount());
