@@ -13,6 +13,13 @@
   - Agreement of a majority on a replaced file. Two coordinators that were not restarted are a majority.
 - **Cost:** A change can be undone only while every coordinator of the earlier file runs, or with a file that differs from it. `LeaderStatus` has 8 more bytes.
 - **Tests:** `OutdatedClusterFileTest`. It replaces `ClusterFileTimingTest.shouldNotReturnToTheZonesOfAnOutdatedFile`, which called `applyFile` without coordinators, so that its input also described an intended undo.
-- **Remaining:** A file that no leader has applied at feature level 3 counts as new (`shouldNotApplyAnOutdatedFileThatNoLeaderHasApplied`). The right file applies again once every coordinator runs with it.
-  That is worse than before the fix, when the next leader with the right file corrected it; an independent model-run check found this. The warning had called that file outdated, and now names both cases.
-  Below level 3 nothing has changed (`shouldNotApplyAnOutdatedFileBeforeTheFinalization`).
+
+## A file that no leader has applied
+
+- **Symptom:** Such a file counted as new, so an outdated one undid a change, and the right file then counted as replaced.
+- **Fix:** An unknown file only adds pairs, gateways, feeds, partitions and journal groups, of which the catalog remembers each removal. Everything else needs
+  `beacon cluster apply`, which names the file by its digest, so a leader with another file refuses it.
+- **Rejected:** applying an unknown file once every coordinator has it. That would have kept the edit and restart working, but a deployment can give all of them one outdated file.
+- **Cost:** A change of zones, homes, addresses or coordinators takes one more command.
+- **Remaining:** The first leader after a restore applies any unknown file, because its members may replace lost machines.
+- **Test:** `OutdatedClusterFileTest.shouldNotApplyAnOutdatedFileThatNoLeaderHasApplied` was expected to fail, and now passes.

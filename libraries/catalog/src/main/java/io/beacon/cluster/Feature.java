@@ -20,7 +20,10 @@ public enum Feature {
     MATCHING_RULES_6(4),
 
     /** The messages WatchCheckpoints and CopyCheckpoint, and version 2 of a backup, which has checkpoints. */
-    CHECKPOINT_COPIES(4);
+    CHECKPOINT_COPIES(4),
+
+    /** Every coordinator accepts a signed request, so a command never sends the admin token to a loopback port in plaintext. */
+    SIGNED_ADMIN_REQUESTS(4);
 
     /** The level of a catalog that names none, and of a cluster file. */
     public static final int OLDEST_READABLE_LEVEL = 1;

@@ -13,11 +13,13 @@ import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.admin.RequestSignatures;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.monitoring.ReadAccess;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.security.ClusterSecrets;
@@ -100,6 +102,36 @@ class CoordinatorServerTest {
         startMembers();
 
         assertThat(waitForLeader(client).policyEnabled()).isFalse();
+    }
+
+    @Test
+    void shouldAcceptASignatureOnlyForItsRequestAddressAndProcess() throws Exception {
+        AdminClient client = startCluster(1);
+        waitForLeader(client);
+        Address address = catalog.findMember(Role.COORDINATOR, 0).getHttpAddress();
+        String token = AdminTokens.createToken(SECRET);
+        String nonce = exchangeRequest("GET", "/v1/leader", "", "")
+                .headers()
+                .firstValue(RequestSignatures.NONCE_HEADER)
+                .orElseThrow();
+        String body = "{\"enabled\":false}";
+        String signature = RequestSignatures.signRequest(token, nonce, address, "PUT", "/v1/policy", body);
+        String otherAddressSignature = RequestSignatures.signRequest(
+                token, nonce, new Address(address.host(), address.port() + 8), "PUT", "/v1/policy", body);
+
+        assertThat(List.of(
+                        exchangeRequest("PUT", "/v1/policy", otherAddressSignature, body),
+                        exchangeRequest("PUT", "/v1/policy", signature, "{\"enabled\":true}"),
+                        exchangeRequest("PUT", "/v1/keys", signature, body),
+                        exchangeRequest("POST", "/v1/policy", signature, body),
+                        exchangeRequest("PUT", "/v1/policy", signature, body)))
+                .extracting(HttpResponse::statusCode)
+                .containsExactly(401, 401, 401, 401, 200);
+        stopMembers();
+        startMembers();
+        assertThat(waitForLeader(client).policyEnabled()).isFalse();
+        assertThat(exchangeRequest("PUT", "/v1/policy", signature, body).statusCode())
+                .isEqualTo(401);
     }
 
     @Test
@@ -234,17 +266,22 @@ class CoordinatorServerTest {
 
     /** Returns the status code and the body. */
     private String sendRequest(String method, String path, String token, String body) throws Exception {
+        HttpResponse<String> response = exchangeRequest(method, path, token.isEmpty() ? "" : "Bearer " + token, body);
+        return response.statusCode() + " " + response.body();
+    }
+
+    private HttpResponse<String> exchangeRequest(String method, String path, String authorization, String body)
+            throws Exception {
         URI uri = URI.create("http://" + catalog.findMember(Role.COORDINATOR, 0).getHttpAddress() + path);
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofString(body));
-        if (!token.isEmpty()) {
-            request.header("Authorization", "Bearer " + token);
+        if (!authorization.isEmpty()) {
+            request.header("Authorization", authorization);
         }
         request.timeout(Duration.ofSeconds(15));
-        HttpResponse<String> response = HttpClient.newBuilder()
+        return HttpClient.newBuilder()
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .build()
                 .send(request.build(), HttpResponse.BodyHandlers.ofString());
-        return response.statusCode() + " " + response.body();
     }
 }

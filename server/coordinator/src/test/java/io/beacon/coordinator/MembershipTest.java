@@ -13,6 +13,7 @@ import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.KeySummary;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.catalog.AppliedFiles;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.runtime.Address;
@@ -186,6 +187,7 @@ class MembershipTest {
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             cluster.restartMembers(Role.COORDINATOR);
             cluster.runMillis(6_000);
+            cluster.completeRequest(admin -> admin.applyClusterFile(AppliedFiles.computeDigest(cluster.fileCatalog)));
 
             Catalog catalog = cluster.callAdmin(AdminService::getCatalog);
             assertThat(catalog.getMembers(Role.PARTITION))

@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
@@ -9,7 +10,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.Zones;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.coordinator.catalog.AppliedFiles;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -17,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator-0 applies a changed cluster file, and then a coordinator with the original file leads. */
 class OutdatedClusterFileTest {
@@ -105,6 +105,7 @@ class OutdatedClusterFileTest {
         cluster.fileCatalog = originalFile;
         cluster.restartMembers(Role.COORDINATOR);
         cluster.runMillis(6_000);
+        requestApplication(originalFile);
         restartCoordinator(3, largerFile);
 
         electLeader(3);
@@ -122,6 +123,7 @@ class OutdatedClusterFileTest {
         restartCoordinator(0, changedFile);
         assertThat(getCatalog().memberChanges().fileDigests()).hasSize(1);
         electLeader(0);
+        requestApplication(changedFile);
 
         stopCoordinator(0);
 
@@ -129,26 +131,47 @@ class OutdatedClusterFileTest {
     }
 
     @Test
-    void shouldApplyTheLaterFileAgainOnceItHasReplacedAnUnknownOne() {
-        Catalog laterFile = applyUnknownOutdatedFile();
-
-        cluster.fileCatalog = laterFile;
-        cluster.restartMembers(Role.COORDINATOR);
-        cluster.runMillis(6_000);
+    void shouldNotApplyAnOutdatedFileThatNoLeaderHasApplied() {
+        Catalog laterFile = electLeaderWithUnknownOutdatedFile();
 
         assertCatalogMatches(laterFile);
+        assertThat(cluster.getStatus().warnings()).anyMatch(warning -> warning.contains("beacon cluster apply"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldApplyAnUnknownFileOnlyOnACommandAlthoughEveryCoordinatorHasIt(Change change) {
+        startCluster(originalFile);
+        Catalog changedFile = change.applyTo(originalFile);
+
+        originalFile.getMembers(Role.COORDINATOR).forEach(member -> restartCoordinator(member.index(), changedFile));
+        assertCatalogMatches(originalFile);
+        requestApplication(changedFile);
+
+        assertCatalogMatches(changedFile);
+        assertThat(cluster.getStatus().warnings()).noneMatch(warning -> warning.contains("cluster file"));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a file that no leader has applied cannot be told from a new one",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotApplyAnOutdatedFileThatNoLeaderHasApplied() {
-        Catalog laterFile = applyUnknownOutdatedFile();
+    void shouldAddThePartitionOfAnUnknownFileButKeepTheHomes() {
+        startCluster(originalFile);
+        int index = originalFile.getMembers(Role.PARTITION).size();
+        Member added = ScriptedCluster.createMember(Role.PARTITION, index, false);
 
-        checkPromise(
-                getCatalog().zones().equals(laterFile.zones()),
-                "zones=" + getCatalog().zones());
+        restartCoordinator(0, Change.HOME.applyTo(addMember(originalFile, added)));
+        electLeader(0);
+
+        assertThat(getCatalog().members()).contains(added);
+        assertThat(getCatalog().pairs()).isEqualTo(originalFile.pairs());
+    }
+
+    @Test
+    void shouldRefuseTheCommandIfTheLeaderHasAnotherFile() {
+        Catalog laterFile = electLeaderWithUnknownOutdatedFile();
+
+        assertThatThrownBy(() -> requestApplication(laterFile)).hasMessageContaining("another cluster file");
+
+        assertCatalogMatches(laterFile);
     }
 
     @Test
@@ -166,7 +189,7 @@ class OutdatedClusterFileTest {
     }
 
     /** The coordinator-1 receives a first change as a follower, and leads only after a second one. Returns the second file. */
-    private Catalog applyUnknownOutdatedFile() {
+    private Catalog electLeaderWithUnknownOutdatedFile() {
         startCluster(originalFile);
         electLeader(0);
         restartCoordinator(1, Change.HOME.applyTo(originalFile));
@@ -186,7 +209,14 @@ class OutdatedClusterFileTest {
     private void applyFile(Catalog file) {
         restartCoordinator(0, file);
         electLeader(0);
+        requestApplication(file);
         assertCatalogMatches(file);
+    }
+
+    private void requestApplication(Catalog file) {
+        var result = cluster.callAdmin(admin -> admin.applyClusterFile(AppliedFiles.computeDigest(file)));
+        cluster.runMillis(1_000);
+        assertThat(result).isCompleted();
     }
 
     private void electLeader(int index) {

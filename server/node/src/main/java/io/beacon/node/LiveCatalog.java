@@ -1,6 +1,7 @@
 package io.beacon.node;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFile;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;

@@ -1,6 +1,7 @@
 package io.beacon.node;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFile;
 import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.disk.Disk;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFile;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFile;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.ConfigurationException;

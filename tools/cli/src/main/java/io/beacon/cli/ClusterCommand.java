@@ -7,6 +7,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.catalog.AppliedFiles;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.launcher.RollingUpgrade;
 import io.beacon.node.LiveCatalog;
@@ -47,6 +48,14 @@ final class ClusterCommand {
     @Spec
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
     CommandSpec spec;
+
+    @Command(
+            name = "apply",
+            description = "Apply the changes of this cluster file that are not additions. The leader must run with it.")
+    int applyFile(@Mixin AdminOptions options) {
+        long fileDigest = AppliedFiles.computeDigest(options.cluster.readFile().getDeclaredCatalog());
+        return options.runRequest(client -> client.applyClusterFile(fileDigest));
+    }
 
     @Command(name = "start", description = "Start the members that are not running, and wait until they are ready.")
     void startCluster(

@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.Objects;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
@@ -15,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 

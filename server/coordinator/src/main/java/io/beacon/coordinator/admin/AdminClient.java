@@ -1,8 +1,10 @@
 package io.beacon.coordinator.admin;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFile;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ClusterTls;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
@@ -14,6 +16,7 @@ import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.ApplyFileRequest;
 import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
@@ -32,9 +35,13 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.security.ListenerOwners;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -61,6 +68,7 @@ public final class AdminClient {
                 file.readSecrets().listAccepted(),
                 file.getTls().createClientTls(),
                 file.getPlaintextOwners(),
+                () -> isUpgradePending(file),
                 DEFAULT_LEADER_TIMEOUT);
     }
 
@@ -77,6 +85,7 @@ public final class AdminClient {
                 List.of(clusterSecret),
                 tls,
                 tls == null ? ListenerOwners.DEFAULT : null,
+                () -> isUpgradePending(catalog),
                 leaderTimeout);
     }
 
@@ -88,6 +97,7 @@ public final class AdminClient {
                 List.of(clusterSecret),
                 file.getTls().createClientTls(),
                 file.getPlaintextOwners(),
+                () -> isUpgradePending(file),
                 leaderTimeout);
     }
 
@@ -97,6 +107,7 @@ public final class AdminClient {
             List<byte[]> secrets,
             @Nullable ClientTls tls,
             @Nullable ListenerOwners plaintextOwners,
+            BooleanSupplier runsPreviousRelease,
             Duration leaderTimeout) {
         coordinators = catalog.getMembers(Role.COORDINATOR);
         transport = new AdminTransport(
@@ -105,7 +116,28 @@ public final class AdminClient {
                 secrets.stream().map(AdminTokens::createToken).toList(),
                 tls,
                 plaintextOwners,
+                runsPreviousRelease,
                 leaderTimeout);
+    }
+
+    /** Returns whether this machine has a coordinator's copy of the catalog, and each one predates the signed requests. */
+    private static boolean isUpgradePending(ClusterFile file) {
+        List<Catalog> copies = new ArrayList<>();
+        for (Member coordinator : file.getCatalog().getMembers(Role.COORDINATOR)) {
+            Path path = file.getDataDirectory(coordinator).resolve(CatalogFile.FILE_NAME);
+            try {
+                if (Files.exists(path)) {
+                    copies.add(CatalogFile.readFile(path));
+                }
+            } catch (IOException e) {
+                return false;
+            }
+        }
+        return !copies.isEmpty() && copies.stream().allMatch(AdminClient::isUpgradePending);
+    }
+
+    private static boolean isUpgradePending(Catalog catalog) {
+        return catalog.isCommitted() && !catalog.isEnabled(Feature.SIGNED_ADMIN_REQUESTS);
     }
 
     /** Returns the leader's view, or a follower's if there is no leader. Does not wait for an election. */
@@ -217,6 +249,12 @@ public final class AdminClient {
     /** Returns once every pair follows the matching rules of the new feature level. */
     public Acknowledgement finalizeUpgrade() {
         return transport.callLeader("POST", "/v1/upgrade/finalize", null, Acknowledgement.class);
+    }
+
+    /** Returns once the catalog has the leader's cluster file, which must have fileDigest. */
+    public Acknowledgement applyClusterFile(long fileDigest) {
+        return transport.callLeader(
+                "POST", "/v1/cluster-file/apply", new ApplyFileRequest(fileDigest), Acknowledgement.class);
     }
 
     public AccessSummary getAccessSummary() {

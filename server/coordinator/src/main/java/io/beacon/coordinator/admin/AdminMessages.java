@@ -25,6 +25,9 @@ public final class AdminMessages {
 
     public record PolicyRequest(@Nullable Boolean enabled) {}
 
+    /** fileDigest identifies the members, pairs and zones of the operator's cluster file. */
+    public record ApplyFileRequest(@Nullable Long fileDigest) {}
+
     /** Only symbol is required. The coordinator chooses the least used journal group and home partition. */
     public record AddPairRequest(
             @Nullable String symbol,

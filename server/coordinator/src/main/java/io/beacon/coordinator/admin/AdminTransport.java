@@ -28,10 +28,13 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leader among the coordinators and exchanges JSON with it. Thread safe. */
@@ -44,6 +47,8 @@ final class AdminTransport {
     private static final Duration MUTATION_TIMEOUT = Duration.ofSeconds(20);
     private static final long RETRY_INTERVAL_MILLIS = 50;
 
+    private record Request(Address address, String method, String path, String body) {}
+
     private record Probe(
             Address address,
             @Nullable HttpResponse<String> response,
@@ -55,11 +60,15 @@ final class AdminTransport {
     private final List<Address> coordinators;
     private final Supplier<String> clusterIdSource;
     private final List<String> tokens;
+    private final BooleanSupplier runsPreviousRelease;
+    private final Map<Address, String> noncesByCoordinator = new ConcurrentHashMap<>();
     private final Duration leaderTimeout;
 
     /**
      * @param clusterIdSource returns the only cluster whose coordinators may be used, or NONE while this machine belongs to none
      * @param tokens the admin token of each secret. During a rotation, a coordinator may accept only one of them.
+     * @param plaintextOwners null if the network is encrypted or trusted. Otherwise each request is signed instead of carrying a token.
+     * @param runsPreviousRelease tells from this machine's data whether a coordinator may run release 0.5.0, which accepts no signature
      */
     AdminTransport(
             List<Address> coordinators,
@@ -67,7 +76,9 @@ final class AdminTransport {
             List<String> tokens,
             @Nullable ClientTls tls,
             @Nullable ListenerOwners plaintextOwners,
+            BooleanSupplier runsPreviousRelease,
             Duration leaderTimeout) {
+        this.runsPreviousRelease = runsPreviousRelease;
         this.plaintextOwners = plaintextOwners;
         http = ClientTls.createHttpClient(tls, READ_TIMEOUT);
         scheme = tls == null ? "http://" : "https://";
@@ -190,7 +201,7 @@ final class AdminTransport {
     }
 
     private void sendProbe(Address address, BlockingQueue<Probe> probes) {
-        var unused = exchangeRequest(address, "GET", "/v1/leader", null, 0)
+        var unused = exchangeRequest(address, "GET", "/v1/leader", null)
                 .whenComplete((response, failure) -> probes.add(new Probe(address, response, failure)));
     }
 
@@ -210,7 +221,7 @@ final class AdminTransport {
             Address address, String method, String path, @Nullable Object body, Class<T> responseType) {
         boolean read = method.equals("GET");
         try {
-            return parseResponse(exchangeRequest(address, method, path, body, 0).get(), responseType);
+            return parseResponse(exchangeRequest(address, method, path, body).get(), responseType);
         } catch (ExecutionException e) {
             Throwable cause = e.getCause();
             boolean unchanged =
@@ -223,17 +234,56 @@ final class AdminTransport {
         }
     }
 
-    /** Uses the first token from tokenIndex on that the coordinator accepts. An unauthorized request has no effect. */
     private CompletableFuture<HttpResponse<String>> exchangeRequest(
-            Address address, String method, String path, @Nullable Object body, int tokenIndex) {
+            Address address, String method, String path, @Nullable Object body) {
+        Request request = new Request(address, method, path, body == null ? "" : Json.formatJson(body));
+        if (plaintextOwners == null) {
+            return tryTokens(request, token -> "Bearer " + token, 0);
+        }
+        String nonce = noncesByCoordinator.get(address);
+        return sendSignedRequest(request, nonce).thenCompose(response -> {
+            String currentNonce = response.headers()
+                    .firstValue(RequestSignatures.NONCE_HEADER)
+                    .orElse(null);
+            if (response.statusCode() != 401 || (currentNonce != null && currentNonce.equals(nonce))) {
+                return CompletableFuture.completedFuture(response);
+            }
+            if (currentNonce != null) {
+                noncesByCoordinator.put(address, currentNonce);
+                return sendSignedRequest(request, currentNonce);
+            }
+            // The listener's own claim to be an old coordinator must not suffice.
+            return runsPreviousRelease.getAsBoolean()
+                    ? tryTokens(request, token -> "Bearer " + token, 0)
+                    : CompletableFuture.failedFuture(
+                            new UntrustedListenerException(
+                                    "it accepts no signed request, and no readable catalog on this machine is below feature level 4"));
+        });
+    }
+
+    private CompletableFuture<HttpResponse<String>> sendSignedRequest(Request request, @Nullable String nonce) {
+        return nonce == null
+                ? sendOnce(request, RequestSignatures.SCHEME)
+                : tryTokens(
+                        request,
+                        token -> RequestSignatures.signRequest(
+                                token, nonce, request.address(), request.method(), request.path(), request.body()),
+                        0);
+    }
+
+    /** Uses the first token from tokenIndex on that the coordinator accepts. An unauthorized request has no effect. */
+    private CompletableFuture<HttpResponse<String>> tryTokens(
+            Request request, UnaryOperator<String> createAuthorization, int tokenIndex) {
+        return sendOnce(request, createAuthorization.apply(tokens.get(tokenIndex)))
+                .thenCompose(response -> response.statusCode() == 401 && tokenIndex + 1 < tokens.size()
+                        ? tryTokens(request, createAuthorization, tokenIndex + 1)
+                        : CompletableFuture.completedFuture(response));
+    }
+
+    private CompletableFuture<HttpResponse<String>> sendOnce(Request request, String authorization) {
         try {
-            requireTrustedListener(address);
-            return http.sendAsync(
-                            createRequest(address, method, path, body, tokens.get(tokenIndex)),
-                            HttpResponse.BodyHandlers.ofString())
-                    .thenCompose(response -> response.statusCode() == 401 && tokenIndex + 1 < tokens.size()
-                            ? exchangeRequest(address, method, path, body, tokenIndex + 1)
-                            : CompletableFuture.completedFuture(response));
+            requireTrustedListener(request.address());
+            return http.sendAsync(createRequest(request, authorization), HttpResponse.BodyHandlers.ofString());
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -250,18 +300,18 @@ final class AdminTransport {
         }
     }
 
-    private HttpRequest createRequest(Address address, String method, String path, @Nullable Object body, String token)
-            throws IOException {
+    private HttpRequest createRequest(Request request, String authorization) throws IOException {
+        Address address = request.address();
         String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
-        return HttpRequest.newBuilder(HttpUris.createUri(scheme + host + ":" + address.port() + path))
-                .timeout(method.equals("GET") ? READ_TIMEOUT : MUTATION_TIMEOUT)
-                .header("Authorization", "Bearer " + token)
+        return HttpRequest.newBuilder(HttpUris.createUri(scheme + host + ":" + address.port() + request.path()))
+                .timeout(request.method().equals("GET") ? READ_TIMEOUT : MUTATION_TIMEOUT)
+                .header("Authorization", authorization)
                 .header("Content-Type", "application/json")
                 .method(
-                        method,
-                        body == null
+                        request.method(),
+                        request.body().isEmpty()
                                 ? HttpRequest.BodyPublishers.noBody()
-                                : HttpRequest.BodyPublishers.ofString(Json.formatJson(body)))
+                                : HttpRequest.BodyPublishers.ofString(request.body()))
                 .build();
     }
 

@@ -7,6 +7,7 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.ApplyFileRequest;
 import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
@@ -55,6 +56,9 @@ final class AdminRoutes {
                     case "PUT /v1/policy" ->
                         admin.setPolicyEnabled(
                                 requireKey(parseBody(body, PolicyRequest.class).enabled(), "enabled"));
+                    case "POST /v1/cluster-file/apply" ->
+                        admin.applyClusterFile(requireKey(
+                                parseBody(body, ApplyFileRequest.class).fileDigest(), "file_digest"));
                     case "GET /v1/upgrade" -> admin.getUpgradeStatus();
                     case "POST /v1/upgrade/finalize" -> admin.finalizeUpgrade();
                     case "POST /v1/journal/accept-loss" -> admin.acceptJournalLoss();

@@ -9,6 +9,7 @@ import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
 import io.beacon.coordinator.admin.AdminTokens;
+import io.beacon.coordinator.admin.RequestSignatures;
 import io.beacon.monitoring.HttpResult;
 import io.beacon.monitoring.NodeMonitor;
 import io.beacon.monitoring.ReadAccess;
@@ -43,7 +44,9 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.MessageDigest;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -72,6 +75,8 @@ public final class AdminServer implements AutoCloseable {
     private final Executor environmentThread;
     private final ClusterSecrets secrets;
     private final String clusterId;
+    private final Address address;
+    private final String nonce = UUID.randomUUID().toString();
     private final NodeMonitor monitor;
     private final ReadAccess readAccess;
     /** The console of each coordinator may call every other one, to follow the leader. */
@@ -89,6 +94,7 @@ public final class AdminServer implements AutoCloseable {
             NodeMonitor monitor,
             Executor environmentThread) {
         this.monitor = monitor;
+        this.address = address;
         readAccess = new ReadAccess(address, secrets, clusterId);
         consoleOrigins = coordinators.stream()
                 .map(member -> member.formatHttpOrigin(tls != null))
@@ -145,8 +151,7 @@ public final class AdminServer implements AutoCloseable {
             return CompletableFuture.completedFuture(new HttpResult(200, "text/plain", new byte[0]));
         }
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
-        boolean authorized =
-                authorization != null && secrets.acceptsBearerToken(authorization, AdminTokens.LABEL, clusterId);
+        boolean authorized = authorization != null && isAuthorized(request, authorization);
         if (method.equals("GET")) {
             boolean readAllowed =
                     authorized || readAccess.isAllowed(request.headers().get(HttpHeaderNames.HOST), authorization);
@@ -165,6 +170,22 @@ public final class AdminServer implements AutoCloseable {
         return CompletableFuture.completedFuture(admin)
                 .whenComplete((service, failure) -> UnusedParameters.checkRequest(method, request.uri(), body))
                 .thenComposeAsync(service -> routeRequest(method, path, body), environmentThread);
+    }
+
+    private boolean isAuthorized(FullHttpRequest request, String authorization) {
+        if (!authorization.startsWith(RequestSignatures.SCHEME)) {
+            return secrets.acceptsBearerToken(authorization, AdminTokens.LABEL, clusterId);
+        }
+        String body = request.content().toString(UTF_8);
+        return secrets.listAccepted().stream()
+                .map(secret -> RequestSignatures.signRequest(
+                        AdminTokens.createToken(secret),
+                        nonce,
+                        address,
+                        request.method().name(),
+                        request.uri(),
+                        body))
+                .anyMatch(expected -> MessageDigest.isEqual(expected.getBytes(UTF_8), authorization.getBytes(UTF_8)));
     }
 
     private CompletableFuture<?> routeRequest(String method, String path, String body) {
@@ -242,7 +263,7 @@ public final class AdminServer implements AutoCloseable {
         private void sendResponse(
                 ChannelHandlerContext context, FullHttpResponse response, @Nullable String origin, boolean close) {
             addBrowserHeaders(response.headers(), origin);
-            response.headers().set(AdminClient.CLUSTER_ID_HEADER, clusterId);
+            response.headers().set(AdminClient.CLUSTER_ID_HEADER, clusterId).set(RequestSignatures.NONCE_HEADER, nonce);
             if (close) {
                 response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             }

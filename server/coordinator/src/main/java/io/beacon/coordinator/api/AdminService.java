@@ -167,6 +167,11 @@ public final class AdminService {
                 .buildStatus(getStatus(), UpgradePlanner.collectConnectionCounts(context));
     }
 
+    /** Applies the leader's cluster file, which must have fileDigest, also if it changes more than it adds. */
+    public CompletableFuture<Acknowledgement> applyClusterFile(long fileDigest) {
+        return new MemberRequests(context, requireIntactLog()).applyClusterFile(fileDigest);
+    }
+
     /** Commits the newest feature level that any member supports, if all of them do. */
     public CompletableFuture<Acknowledgement> finalizeUpgrade() {
         Leader leader = requireWritableLog();

@@ -58,6 +58,20 @@ final class MemberRequests {
                 catalog -> Membership.replaceMember(catalog, name, address, zone, context.failures::isFullyReady));
     }
 
+    CompletableFuture<Acknowledgement> applyClusterFile(long fileDigest) {
+        leader.catalogs.confirmClusterFile(fileDigest);
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(AdminService.STORE);
+        leader.catalogs.storeClusterFile(() -> {
+            List<String> conflicts = leader.catalogs.getProblems();
+            if (conflicts.isEmpty()) {
+                result.complete(new Acknowledgement("the cluster file is applied"));
+            } else {
+                result.completeExceptionally(createConflict("applied the rest, but " + String.join("; ", conflicts)));
+            }
+        });
+        return result;
+    }
+
     CompletableFuture<Acknowledgement> removeMember(String name) {
         return changeMembers(catalog -> Membership.removeMember(catalog, name, this::isRunning))
                 .thenApply(added -> new Acknowledgement(name + " is removed"));

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /** Refuses a request with a parameter that its route would ignore, such as a target partition in the query. */
 final class UnusedParameters {
     private static final Pattern ROUTE_WITH_BODY =
-            Pattern.compile("(POST|PUT) /v1/(policy|partitions|keys|access/confirm|zones/(un)?drain"
+            Pattern.compile("(POST|PUT) /v1/(policy|partitions|keys|access/confirm|cluster-file/apply|zones/(un)?drain"
                     + "|pairs(/\\d+/(migrate|settings|trading-status))?|members(/remove|/replace|/(un)?drain)?)");
     private static final Pattern EMPTY_BODY = Pattern.compile("(\\{\\s*})?");
 

@@ -7,16 +7,18 @@ import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.admin.AdminException;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
 
 /**
- * Tells an outdated cluster file from one that undoes a change. Both equal a file that another has replaced in the catalog,
- * but an operator who undoes a change gives the earlier file to every coordinator.
+ * Decides what a leader applies of its cluster file, whose content cannot show whether it is outdated. A file that another has replaced
+ * in the catalog undoes that change once every coordinator runs with it. An unknown file only adds, until a command names it.
  */
 public final class AppliedFiles {
     private final CoordinatorContext context;
+    private boolean confirmed;
 
     AppliedFiles(CoordinatorContext context) {
         this.context = context;
@@ -36,9 +38,36 @@ public final class AppliedFiles {
 
     /** Returns whether stored has applied this coordinator's file and then another one, and a coordinator may still have that. */
     boolean isFileOutdated(Catalog stored) {
-        return stored.memberChanges().fileDigests().indexOf(context.fileDigest) > 0
+        return !confirmed
+                && stored.memberChanges().fileDigests().indexOf(context.fileDigest) > 0
                 && !MemberNumbering.isRelocated(context.fileCatalog, stored)
                 && !listUnconfirmedCoordinators().isEmpty();
+    }
+
+    /** Returns whether neither a leader nor a command has applied this coordinator's file. The first file of a cluster is known. */
+    boolean isFileUnknown(Catalog stored) {
+        List<Long> digests = stored.memberChanges().fileDigests();
+        return !confirmed
+                && !digests.isEmpty()
+                && !digests.contains(context.fileDigest)
+                && !MemberNumbering.isRelocated(context.fileCatalog, stored);
+    }
+
+    /** Throws AdminException unless fileDigest is that of this coordinator's file. */
+    void confirmFile(long fileDigest) {
+        if (fileDigest != context.fileDigest) {
+            throw new AdminException(
+                    AdminException.Kind.CONFLICT,
+                    "the leader runs with another cluster file than this command; restart it with this file: leader="
+                            + context.member.getName());
+        }
+        confirmed = true;
+    }
+
+    String describeUnknownFile() {
+        return context.member.getName()
+                + " leads with a new cluster file whose changes are not applied, because they are not only additions;"
+                + " run `beacon cluster apply` with that file, or restart it with the right one";
     }
 
     /** Returns applied with this coordinator's file as the newest one. */

@@ -52,6 +52,7 @@ public final class CatalogKeeper {
     private boolean appended;
     private boolean fileApplied;
     private boolean fileIgnored;
+    private boolean fileAwaitsCommand;
     private boolean awaitingNewHistory;
     private int uncommittedRestoreCount;
     private boolean synchronizedOnce;
@@ -96,8 +97,11 @@ public final class CatalogKeeper {
         return problems;
     }
 
-    /** Describes an outdated cluster file of this leader. */
+    /** Describes an outdated or unknown cluster file of this leader. */
     public List<String> listWarnings() {
+        if (fileAwaitsCommand) {
+            return List.of(appliedFiles.describeUnknownFile());
+        }
         return fileIgnored ? List.of(appliedFiles.describeOutdatedFile()) : List.of();
     }
 
@@ -173,7 +177,8 @@ public final class CatalogKeeper {
         if (stored != null) {
             firstCatalog = null;
             stored = stored.withMinFeatureLevel(Feature.OLDEST_RUNNING_LEVEL);
-            Catalog next = applyClusterFile(restored && stored.isCommitted() ? restores.applyRestore(stored) : stored);
+            Catalog next = applyClusterFile(
+                    restored && stored.isCommitted() ? restores.applyRestore(stored) : stored, restored);
             storeSynchronized(restores.markUnreportedGroups(next, restored), restored);
         } else if (firstCatalog != null) {
             problems = firstCatalog.getProblems();
@@ -183,6 +188,15 @@ public final class CatalogKeeper {
     /** Ends the suspension of logins, and adds the cluster file's pairs that have waited for that. */
     public void confirmRestore(Runnable onStored) {
         storeCatalog(applyClusterFile(getLatest().withKeys(getLatest().keys().withLoginsSuspended(false))), onStored);
+    }
+
+    /** Permits every change of this leader's cluster file. Throws AdminException unless that has fileDigest. */
+    public void confirmClusterFile(long fileDigest) {
+        appliedFiles.confirmFile(fileDigest);
+    }
+
+    public void storeClusterFile(Runnable onStored) {
+        storeCatalog(applyClusterFile(getLatest()), onStored);
     }
 
     /** Applies the cluster file's changes that have waited for a higher feature level or for a change of members. */
@@ -269,17 +283,29 @@ public final class CatalogKeeper {
     }
 
     private Catalog applyClusterFile(Catalog stored) {
+        return applyClusterFile(stored, false);
+    }
+
+    /** A restore is the operator's command to use an unknown file, whose members may replace lost machines. */
+    private Catalog applyClusterFile(Catalog stored, boolean restored) {
         fileIgnored = appliedFiles.isFileOutdated(stored);
         ClusterFileChanges changes = fileIgnored
                 ? ClusterFileChanges.ignoreFile(stored)
                 : ClusterFileChanges.applyFile(
                         stored, omitPostponedPairs(context.fileCatalog, stored), this::isMemberInUse);
+        fileAwaitsCommand = !restored && appliedFiles.isFileUnknown(stored) && !changes.isAddition(stored);
+        if (fileAwaitsCommand) {
+            changes = changes.selectAdditions(stored);
+        }
         fileApplied = true;
         listWarnings().forEach(LOG::warn);
         problems = changes.conflicts();
         problems.forEach(LOG::error);
         // An adopted log names no cluster, and that of a separate copy names the original.
-        Catalog next = applySecret(fileIgnored ? changes.catalog() : appliedFiles.recordFile(changes.catalog()))
+        Catalog next = applySecret(
+                        fileIgnored || fileAwaitsCommand
+                                ? changes.catalog()
+                                : appliedFiles.recordFile(changes.catalog()))
                 .withClusterId(context.fileCatalog.clusterId());
         return next.keys().legacyKeysListed()
                 ? next

@@ -11,6 +11,7 @@ import io.beacon.coordinator.admin.ClusterStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,40 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
         }
         return new ClusterFileChanges(
                 FeedAssignment.assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
+    }
+
+    /**
+     * Returns whether these changes cannot undo an earlier one. The catalog does not remember a removed coordinator or ZooKeeper member,
+     * so its addition could.
+     */
+    boolean isAddition(Catalog stored) {
+        return new HashSet<>(catalog.members()).containsAll(stored.members())
+                && catalog.members().stream()
+                        .allMatch(member -> MemberNumbering.isRemovedOnlyByCommand(member)
+                                || stored.members().contains(member))
+                && stored.members().stream().allMatch(member -> catalog.zones()
+                        .getZone(member)
+                        .equals(stored.zones().getZone(member)))
+                && catalog.feedCopyCount() == stored.feedCopyCount()
+                && catalog.pairs().equals(listPairsWithStoredHomes(stored));
+    }
+
+    /** Returns the additions, which may have shifted the default homes, or nothing if the file changes more than the homes. */
+    ClusterFileChanges selectAdditions(Catalog stored) {
+        ClusterFileChanges additions =
+                new ClusterFileChanges(catalog.withPairs(listPairsWithStoredHomes(stored)), conflicts);
+        return additions.isAddition(stored)
+                ? additions
+                : new ClusterFileChanges(ignoreFile(stored).catalog(), conflicts);
+    }
+
+    private List<PairDefinition> listPairsWithStoredHomes(Catalog stored) {
+        return catalog.pairs().stream()
+                .map(pair -> {
+                    PairDefinition storedPair = stored.findPair(pair.pairId());
+                    return storedPair == null ? pair : pair.withPlacement(pair.pairId(), storedPair.homePartitionId());
+                })
+                .toList();
     }
 
     /** Only assigns feeds to the pairs that an import has added. */

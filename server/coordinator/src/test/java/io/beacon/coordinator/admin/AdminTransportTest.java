@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogFile;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.SecretFiles;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -28,7 +32,8 @@ class AdminTransportTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void shouldUseWhicheverSecretTheCoordinatorAccepts(int secretIndex, @TempDir Path directory) throws IOException {
-        ClusterFile file = ClusterFile.createTemporary("coordinators: 1", directory);
+        ClusterFile file =
+                ClusterFile.createTemporary("coordinators: 1\nallow_plaintext_on_trusted_network: true", directory);
         file.readSecret();
         SecretFiles.stageSecret(file.getSecretFile());
         String authorization = "Bearer "
@@ -52,6 +57,46 @@ class AdminTransportTest {
         server.start();
         try {
             assertThat(new AdminClient(file).getMigrations()).isEmpty();
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** The listener runs as this user, so it passes the check of the port's owner, as one that wins the race with that check does. */
+    @ParameterizedTest
+    @CsvSource({"true, 3, false", "true, 4, false", "false, 0, false", "false, 4, false", "false, 3, true"})
+    void shouldSendTheTokenInPlaintextOnlyToAListenerThatMayRunThePreviousRelease(
+            boolean sendsNonce, int storedLevel, boolean tokenExpected, @TempDir Path directory) throws IOException {
+        ClusterFile file = ClusterFile.createTemporary("coordinators: 1", directory);
+        String token = AdminTokens.createToken(file.readSecret());
+        Member coordinator = file.getMember("coordinator-0");
+        if (storedLevel > 0) {
+            try (FileDisk disk = FileDisk.open(file.getDataDirectory(coordinator))) {
+                CatalogFile.writeFile(
+                        disk,
+                        file.getCatalog()
+                                .withVersion(Catalog.MIN_COMMITTED_VERSION)
+                                .withMinFeatureLevel(storedLevel));
+            }
+        }
+        Address address = coordinator.getHttpAddress();
+        HttpServer server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+        List<String> authorizations = new CopyOnWriteArrayList<>();
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+                if (sendsNonce) {
+                    exchange.getResponseHeaders().set("Beacon-Nonce", "nonce");
+                }
+                exchange.sendResponseHeaders(401, -1);
+            }
+        });
+        server.start();
+        try {
+            assertThat(catchThrowable(() -> new AdminClient(file).getStatus())).isInstanceOf(AdminException.class);
+
+            assertThat(authorizations).isNotEmpty();
+            assertThat(String.join(" ", authorizations).contains(token)).isEqualTo(tokenExpected);
         } finally {
             server.stop(0);
         }
