@@ -107,7 +107,19 @@
       <type name="subscriptionId" primitiveType="int32"/>
       <!-- The low 32 bits of the cursor of the subscription's previous row or OutcomeBatch. -->
       <type name="previousCursor" primitiveType="int32"/>
+      <!-- 0 if an OutcomeStatus follows instead. -->
       <type name="outcomeCount" primitiveType="uint16"/>
+    </composite>
+    <!-- The fields of an empty OutcomeBatch that can change during a subscription. -->
+    <composite name="OutcomeStatus">
+      <type name="cursor" primitiveType="int64"/>
+      <type name="entrySequence" primitiveType="int64"/>
+      <type name="entryTimestampNanos" primitiveType="int64"/>
+      <type name="firstAmbiguousSequence" primitiveType="int64"/>
+      <type name="creditLimit" primitiveType="int32"/>
+      <type name="cancelCreditLimit" primitiveType="int32"/>
+      <type name="expectedDelayMicros" primitiveType="int32"/>
+      <ref name="refusedGrowth" type="RefusedGrowth"/>
     </composite>
   </types>
 
@@ -188,7 +200,7 @@
     <field name="rowBytes" id="1" type="int32"/>
   </sbe:message>
   <!-- Owner to gateway: one round's outcomes for all pairs. The payload is rowBytes of OutcomeRow, followed by the outcomes of all
-       rows (OutcomeCodec). Each row has the partition, the epoch and the limits of its subscription's last OutcomeBatch. -->
+       rows (OutcomeCodec). A subscription's first answer is an OutcomeBatch, which names the partition and the epoch of its rows. -->
   <sbe:message name="OutcomeRows" id="151">
     <field name="rowBytes" id="1" type="int32"/>
   </sbe:message>
@@ -197,6 +209,7 @@
     <field name="commandRow" id="1" type="CommandRow"/>
     <field name="commandDemand" id="2" type="CommandDemand"/>
     <field name="outcomeRow" id="3" type="OutcomeRow"/>
+    <field name="outcomeStatus" id="4" type="OutcomeStatus"/>
   </sbe:message>
   <!-- One CommandRow with its CommandDemand and its records, as it is sent below feature level 4. -->
   <sbe:message name="CommandBatch" id="103">

@@ -3,6 +3,7 @@ package io.beacon.routing;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
@@ -220,7 +221,7 @@ public final class PairSubscription {
         return commitEvidence != null && commitEvidence.checkPair(pairId, journalGroup, nowNanos);
     }
 
-    /** This and the next two values are those of the last OutcomeBatch, so they carry across a change of owner. */
+    /** This and the next two values are the last ones that an owner has sent, so they carry across a change of owner. */
     public int getOrderCreditLimit() {
         return orderCreditLimit;
     }
@@ -341,28 +342,24 @@ public final class PairSubscription {
         state = State.ACTIVE;
         emittingPartitionId = batch.partitionId();
         retryNanos = MIN_RETRY_NANOS;
-        // An owner that has released its book still publishes the last outcomes.
-        if (batch.firstAmbiguousSequence() != Cursors.UNKNOWN_SEQUENCE) {
-            firstAmbiguousSequence = batch.firstAmbiguousSequence();
-        }
-        orderCreditLimit = batch.creditLimit();
-        cancelCreditLimit = batch.cancelCreditLimit();
-        expectedDelayMicros = batch.expectedDelayMicros();
-        refusedGrowth = batch.refusedGrowth() == RefusedGrowth.NULL_VAL ? RefusedGrowth.NONE : batch.refusedGrowth();
+        recordPairState(batch.firstAmbiguousSequence(), batch.creditLimit(), batch.cancelCreditLimit(), batch.expectedDelayMicros(), batch.refusedGrowth());
         deliverOutcomes(batch, buffer, offset, length);
         if (state == State.ACTIVE && !commandStreamOpen) {
             openCommandStream();
         }
     }
 
-    /** The owner sends rows only after an OutcomeBatch, and only in the epoch that the attempt has named. */
-    void onOutcomeRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
-        if (!isCurrentAttempt(row.subscriptionId())) {
-            return;
+    void onOutcomeStatus(OutcomeRowDecoder row, OutcomeStatusDecoder status) {
+        if (checkRow(row)) {
+            recordPairState(status.firstAmbiguousSequence(), status.creditLimit(), status.cancelCreditLimit(), status.expectedDelayMicros(), status.refusedGrowth());
+            cursor = Math.max(cursor, status.cursor());
+            advanceCursorEntry(status.entrySequence(), status.entryTimestampNanos());
+            listener.onOutcomes(emittingPartitionId, epoch, table.getOutcomeDecoder().getOutcomes(), 0, 0);
         }
-        int gapLength = row.previousCursor() - (int) cursor;
-        if (gapLength > 0 || !isActive()) {
-            retryAfterGap(cursor + gapLength);
+    }
+
+    void onOutcomeRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
+        if (!checkRow(row)) {
             return;
         }
         int endOffset = offset + row.outcomeCount() * OUTCOME_LENGTH;
@@ -425,6 +422,30 @@ public final class PairSubscription {
         endAttempt(State.RECOVERING);
         firstRetainedSequence = retainedSequence;
         listener.onCursorNotRetained(retainedSequence);
+    }
+
+    /** Returns whether the row continues the active attempt. The owner sends rows only after an OutcomeBatch. */
+    private boolean checkRow(OutcomeRowDecoder row) {
+        if (!isCurrentAttempt(row.subscriptionId())) {
+            return false;
+        }
+        int gapLength = row.previousCursor() - (int) cursor;
+        if (gapLength > 0 || !isActive()) {
+            retryAfterGap(cursor + gapLength);
+            return false;
+        }
+        return true;
+    }
+
+    private void recordPairState(long ambiguousSequence, int orderLimit, int cancelLimit, int delayMicros, RefusedGrowth growth) {
+        // An owner that has released its book still publishes the last outcomes.
+        if (ambiguousSequence != Cursors.UNKNOWN_SEQUENCE) {
+            firstAmbiguousSequence = ambiguousSequence;
+        }
+        orderCreditLimit = orderLimit;
+        cancelCreditLimit = cancelLimit;
+        expectedDelayMicros = delayMicros;
+        refusedGrowth = growth == RefusedGrowth.NULL_VAL ? RefusedGrowth.NONE : growth;
     }
 
     private void retryAfterGap(long previousCursor) {

@@ -1,5 +1,6 @@
 package io.beacon.routing;
 
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeRowDecoder;
@@ -15,7 +16,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** A consumer's subscriptions and owner confirmations, to which it passes the partitions' routes and responses. */
-final class SubscriptionTable {
+final class SubscriptionTable implements OutcomeRowReader.Handler {
     /** That of a ConfirmOwner for {@link RouteTable#hasClaim}. Those of {@link OwnerConfirmations} are positive. */
     private static final long CLAIM_REQUEST_ID = -1;
 
@@ -27,7 +28,6 @@ final class SubscriptionTable {
     private final Int2ObjectHashMap<OwnerConfirmations> confirmationsByPairId = new Int2ObjectHashMap<>();
     private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
     private final OutcomeRowReader outcomeRows = new OutcomeRowReader();
-    private final OutcomeRowReader.Handler outcomeRowHandler = this::onOutcomeRow;
     private long activeEpochsHash;
 
     SubscriptionTable(Environment environment, OwnerLinks owners, OwnerRequests requests) {
@@ -73,7 +73,7 @@ final class SubscriptionTable {
     }
 
     void onOutcomeRows(DirectBuffer buffer, int offset, int length) {
-        outcomeRows.readFrame(buffer, offset, length, outcomeRowHandler);
+        outcomeRows.readFrame(buffer, offset, length, this);
     }
 
     void onOutcomeBatch(OutcomeBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
@@ -148,7 +148,16 @@ final class SubscriptionTable {
         return routed;
     }
 
-    private void onOutcomeRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
+    @Override
+    public void onStatus(OutcomeRowDecoder row, OutcomeStatusDecoder status) {
+        PairSubscription subscription = subscriptionsByPairId.get(row.pairId());
+        if (subscription != null) {
+            subscription.onOutcomeStatus(row, status);
+        }
+    }
+
+    @Override
+    public void onRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
         PairSubscription subscription = subscriptionsByPairId.get(row.pairId());
         if (subscription != null) {
             subscription.onOutcomeRow(row, outcomes, offset);

@@ -151,6 +151,30 @@ class SubscriptionRowsTest implements ConnectionHandler {
     }
 
     @Test
+    void shouldApplyAStatusBetweenTwoRows() {
+        runOn(owner, () -> {
+            addOutcomes(1, 0, 2);
+            writer.addStatus(1, subscriptionIdsByPairId.get(1), CURSOR + 2)
+                    .cursor(CURSOR + 6)
+                    .entrySequence(106)
+                    .entryTimestampNanos(1006)
+                    .firstAmbiguousSequence(11)
+                    .creditLimit(12)
+                    .cancelCreditLimit(13)
+                    .expectedDelayMicros(14)
+                    .refusedGrowth(RefusedGrowth.GRANTS);
+            addOutcomes(1, 6, 7);
+        });
+
+        assertThat(first.sequences).containsExactly(2L, 7L);
+        assertThat(first.subscription.getFirstAmbiguousSequence()).isEqualTo(11);
+        assertThat(first.subscription.getOrderCreditLimit()).isEqualTo(12);
+        assertThat(first.subscription.getCancelCreditLimit()).isEqualTo(13);
+        assertThat(first.subscription.getExpectedDelayMicros()).isEqualTo(14);
+        assertThat(first.subscription.getRefusedGrowth()).isEqualTo(RefusedGrowth.GRANTS);
+    }
+
+    @Test
     void shouldSkipTheOutcomesThatTheConsumerHasFromElsewhere() {
         runOn(gateway, () -> first.subscription.advanceCursor(CURSOR + 5));
 

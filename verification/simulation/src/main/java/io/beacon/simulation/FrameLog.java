@@ -1,5 +1,7 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
@@ -139,11 +141,17 @@ final class FrameLog implements FrameObserver {
             commandRows.readFrame(
                     buffer, offset, length, row -> LOG.info("from {}: [CommandRow] {}", host, row.toString()));
         } else if (templateId == OutcomeRowsDecoder.TEMPLATE_ID) {
-            outcomeRows.readFrame(
-                    buffer,
-                    offset,
-                    length,
-                    (row, outcomes, outcomeOffset) -> LOG.info("from {}: [OutcomeRow] {}", host, row.toString()));
+            outcomeRows.readFrame(buffer, offset, length, new OutcomeRowReader.Handler() {
+                @Override
+                public void onRow(OutcomeRowDecoder row, DirectBuffer outcomes, int outcomeOffset) {
+                    LOG.info("from {}: [OutcomeRow] {}", host, row.toString());
+                }
+
+                @Override
+                public void onStatus(OutcomeRowDecoder row, OutcomeStatusDecoder status) {
+                    LOG.info("from {}: [OutcomeStatus] {} {}", host, row.toString(), status.toString());
+                }
+            });
         } else if (decoder != null) {
             String text = Messages.wrapMessage(decoder, buffer, offset).toString();
             LOG.info("from {}: {} length={}", host, text.replaceFirst("\\(sbeTemplateId[^)]*\\):", " "), length);

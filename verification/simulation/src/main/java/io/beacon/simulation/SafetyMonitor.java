@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
@@ -142,13 +143,7 @@ final class SafetyMonitor implements FrameObserver {
                         + Messages.wrapMessage(new LossEvidenceDecoder(), buffer, offset));
             case JournalAppendDecoder.TEMPLATE_ID -> checkAppend(sender, buffer, offset, length);
             case OutcomeBatchDecoder.TEMPLATE_ID -> checkOutcomeBatch(sender, receiver, buffer, offset, length);
-            case OutcomeRowsDecoder.TEMPLATE_ID ->
-                outcomeRows.readFrame(
-                        buffer,
-                        offset,
-                        length,
-                        (row, outcomes, outcomeOffset) ->
-                                checkOutcomeRow(sender, receiver, row, outcomes, outcomeOffset));
+            case OutcomeRowsDecoder.TEMPLATE_ID -> outcomeRows.readFrame(buffer, offset, length, new RowCheck(sender, receiver));
             case ExecutionReportDecoder.TEMPLATE_ID -> {
                 Messages.wrapMessage(report, buffer, offset);
                 checkOutcome(sender, report.pairId(), report.outcome());
@@ -208,21 +203,34 @@ final class SafetyMonitor implements FrameObserver {
         }
     }
 
-    private void checkOutcomeRow(
-            SimulatedProcess sender,
-            SimulatedProcess receiver,
-            OutcomeRowDecoder row,
-            DirectBuffer outcomes,
-            int offset) {
-        if (!answeredSubscriptions.contains(
-                new SubscriptionKey(sender, receiver, row.pairId(), row.subscriptionId()))) {
-            throw new Violation("outcomes without an epoch: row=" + row + ", sender="
-                    + sender.getHost().getName());
+    private final class RowCheck implements OutcomeRowReader.Handler {
+        private final SimulatedProcess sender;
+        private final SimulatedProcess receiver;
+
+        RowCheck(SimulatedProcess sender, SimulatedProcess receiver) {
+            this.sender = sender;
+            this.receiver = receiver;
         }
-        for (int index = 0; index < row.outcomeCount(); index++) {
-            batchOutcome.wrap(outcomes, offset + index * Records.OUTCOME_LENGTH);
-            completeShortAck(row.pairId(), batchOutcome);
-            checkOutcome(sender, row.pairId(), batchOutcome);
+
+        @Override
+        public void onRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
+            checkEpochIsNamed(row);
+            for (int index = 0; index < row.outcomeCount(); index++) {
+                batchOutcome.wrap(outcomes, offset + index * Records.OUTCOME_LENGTH);
+                completeShortAck(row.pairId(), batchOutcome);
+                checkOutcome(sender, row.pairId(), batchOutcome);
+            }
+        }
+
+        @Override
+        public void onStatus(OutcomeRowDecoder row, OutcomeStatusDecoder status) {
+            checkEpochIsNamed(row);
+        }
+
+        private void checkEpochIsNamed(OutcomeRowDecoder row) {
+            if (!answeredSubscriptions.contains(new SubscriptionKey(sender, receiver, row.pairId(), row.subscriptionId()))) {
+                throw new Violation("a row without an epoch: row=" + row + ", sender=" + sender.getHost().getName());
+            }
         }
     }
 

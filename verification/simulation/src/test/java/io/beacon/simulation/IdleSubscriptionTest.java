@@ -3,6 +3,9 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.agrona.DirectBuffer;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.cluster.Role;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.Messages;
@@ -32,20 +35,38 @@ class IdleSubscriptionTest {
     private final Map<String, Integer> emptyBatchCountsByHost = new HashMap<>();
     private final Map<String, Long> cursorsByHost = new HashMap<>();
 
+    /** A status row counts as an empty batch. */
+    private final class RowObserver implements OutcomeRowReader.Handler {
+        private final String host;
+
+        RowObserver(String host) {
+            this.host = host;
+        }
+
+        @Override
+        public void onRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
+            int lastOffset = offset + (row.outcomeCount() - 1) * Records.OUTCOME_LENGTH;
+            if (row.pairId() == ScriptedRun.PAIR_ID) {
+                cursorsByHost.put(host, new OutcomeDecoder().wrap(outcomes, lastOffset).sequence());
+            }
+        }
+
+        @Override
+        public void onStatus(OutcomeRowDecoder row, OutcomeStatusDecoder status) {
+            if (row.pairId() == ScriptedRun.PAIR_ID) {
+                cursorsByHost.put(host, status.cursor());
+                emptyBatchCountsByHost.merge(host, 1, Integer::sum);
+            }
+        }
+    }
+
     @BeforeEach
     void observeBatches() {
         run.world.runFor(500 * MILLISECOND);
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             String host = receiver.getHost().getName();
             if (Messages.getTemplateId(buffer, offset) == OutcomeRowsDecoder.TEMPLATE_ID) {
-                new OutcomeRowReader().readFrame(buffer, offset, length, (row, outcomes, firstOffset) -> {
-                    int lastOffset = firstOffset + (row.outcomeCount() - 1) * Records.OUTCOME_LENGTH;
-                    if (row.pairId() == ScriptedRun.PAIR_ID) {
-                        cursorsByHost.put(
-                                host,
-                                new OutcomeDecoder().wrap(outcomes, lastOffset).sequence());
-                    }
-                });
+                new OutcomeRowReader().readFrame(buffer, offset, length, new RowObserver(host));
             }
             if (Messages.getTemplateId(buffer, offset) == OutcomeBatchDecoder.TEMPLATE_ID
                     && host.startsWith(Role.GATEWAY.getLabel())

@@ -2,6 +2,7 @@ package io.beacon.routing.rows;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.codec.OutcomeStatusEncoder;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeRowEncoder;
@@ -14,11 +15,16 @@ import org.agrona.DirectBuffer;
 public class OutcomeRowWriter extends RowConnection {
     private static final long UNKNOWN_BYTES = -1;
 
+    /** Bounds a frame when all pairs of a partition send their status in one round. */
+    private static final int MAX_FRAME_STATUS_COUNT = 256;
+
     private final OutcomeRowsEncoder frame;
     private final OutcomeRowEncoder rowEncoder = new OutcomeRowEncoder();
+    private final OutcomeStatusEncoder statusEncoder = new OutcomeStatusEncoder();
     private final OutcomeCodec.Encoder payload = OutcomeCodec.Encoder.createWithShortAcks();
     private final int maxFrameOutcomeCount;
     private int frameOutcomeCount;
+    private int frameStatusCount;
     private boolean frameHasResult;
 
     /** The connection's value during the open frame, which nothing else can overtake. */
@@ -56,19 +62,12 @@ public class OutcomeRowWriter extends RowConnection {
     /**
      * Adds as many of the outcomeCount outcomes from offset on as fit in the open frame, and returns that positive number.
      *
-     * @param previousCursor the last outcome of the subscription's previous call, or the cursor of its later OutcomeBatch
+     * @param previousCursor the cursor after the subscription's previous row or OutcomeBatch
      */
     public final int addOutcomes(
             int pairId, int subscriptionId, long previousCursor, DirectBuffer outcomes, int offset, int outcomeCount) {
-        if (!hasRows() || pairId != rowPairId || subscriptionId != rowSubscriptionId) {
-            rowPairId = pairId;
-            rowSubscriptionId = subscriptionId;
-            rowOutcomeCount = 0;
-            rowEncoder
-                    .wrap(message, allocateRow(OutcomeRowEncoder.ENCODED_LENGTH))
-                    .pairId(pairId)
-                    .subscriptionId(subscriptionId)
-                    .previousCursor((int) previousCursor);
+        if (rowOutcomeCount == 0 || pairId != rowPairId || subscriptionId != rowSubscriptionId) {
+            startRow(pairId, subscriptionId, previousCursor);
         }
         int addedCount = Math.min(outcomeCount, maxFrameOutcomeCount - frameOutcomeCount);
         payload.appendOutcomes(outcomes, offset, addedCount);
@@ -80,6 +79,28 @@ public class OutcomeRowWriter extends RowConnection {
             sendOpenFrame();
         }
         return addedCount;
+    }
+
+    /** Adds a row without outcomes. The caller sets every field of the result before the next call. */
+    public final OutcomeStatusEncoder addStatus(int pairId, int subscriptionId, long previousCursor) {
+        if (frameStatusCount == MAX_FRAME_STATUS_COUNT) {
+            sendOpenFrame();
+        }
+        frameStatusCount++;
+        startRow(pairId, subscriptionId, previousCursor);
+        return statusEncoder.wrap(message, allocateRow(OutcomeStatusEncoder.ENCODED_LENGTH));
+    }
+
+    private void startRow(int pairId, int subscriptionId, long previousCursor) {
+        rowPairId = pairId;
+        rowSubscriptionId = subscriptionId;
+        rowOutcomeCount = 0;
+        rowEncoder
+                .wrap(message, allocateRow(OutcomeRowEncoder.ENCODED_LENGTH))
+                .pairId(pairId)
+                .subscriptionId(subscriptionId)
+                .previousCursor((int) previousCursor)
+                .outcomeCount(0);
     }
 
     /** Asks the connection once for each frame, although each pair calls this before its row. */
@@ -99,6 +120,8 @@ public class OutcomeRowWriter extends RowConnection {
         connection.setUnsolicited(false);
         payload.reset();
         frameOutcomeCount = 0;
+        frameStatusCount = 0;
+        rowOutcomeCount = 0;
         frameHasResult = false;
         queuedBytes = UNKNOWN_BYTES;
     }

@@ -15,8 +15,8 @@ import io.beacon.routing.rows.OutcomeRowWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the outcomes of one pair in one epoch to its subscribers' links. An OutcomeBatch carries the pair's state too, which is the
- * epoch and the limits. A gateway that has the current state gets rows in the frame that all pairs share.
+ * Writes the outcomes and the state of one pair in one epoch to its subscribers' links. After its first answer, a gateway gets rows in
+ * the frame that all pairs share. Feeds and reads get an OutcomeBatch for each pair.
  */
 final class BatchWriter {
 
@@ -94,18 +94,23 @@ final class BatchWriter {
 
     /** Adds outcomes that are adjacent in one chunk to the link's rows, or to the subscription's batch. */
     void appendOutcomes(Subscription subscription, long firstSequence, long lastSequence) {
-        if (sendsRows
-                && subscription.answered
-                && subscription.sentStateVersion == stateVersion
-                && subscription.frameOutcomeCount == 0
-                && !subscription.isFeed()) {
+        if (usesRows(subscription)) {
             appendToRows(subscription, firstSequence, lastSequence);
         } else {
             appendToBatch(subscription, firstSequence, lastSequence);
         }
     }
 
+    private boolean usesRows(Subscription subscription) {
+        return sendsRows && subscription.epochSent && subscription.frameOutcomeCount == 0 && !subscription.isFeed();
+    }
+
+    /** The state precedes the outcomes, because a login that they complete compares its cursors with firstAmbiguousSequence. */
     private void appendToRows(Subscription subscription, long firstSequence, long lastSequence) {
+        if (subscription.sentStateVersion != stateVersion) {
+            subscription.scannedCursor = firstSequence - 1;
+            addStatusRow(subscription);
+        }
         for (long sequence = firstSequence; sequence <= lastSequence; ) {
             sequence += subscription.connection.addOutcomes(
                     pairId,
@@ -139,8 +144,13 @@ final class BatchWriter {
         }
     }
 
-    /** Sends the subscription's frame, and empties it. */
+    /** Sends the subscription's cursor, the state and the outcomes of its batch, if any. */
     void sendBatch(Subscription subscription) {
+        if (usesRows(subscription)) {
+            addStatusRow(subscription);
+            subscription.answered = true;
+            return;
+        }
         sendPayload(subscription, subscription.frame, subscription.frameHasResult);
         if (subscription.frame != null) {
             resources.getEncoders().releaseEncoder(subscription.gatewayId, subscription.frame);
@@ -160,12 +170,8 @@ final class BatchWriter {
     }
 
     private void sendPayload(Subscription subscription, OutcomeCodec.@Nullable Encoder payload, boolean hasResult) {
-        updateState();
-        // The entry of any outcome from the cursor on identifies the cursor's history.
-        long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
-        EntryMark entry = sequence < outcomes.getNextSequence()
-                ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
-                : EntryMark.NONE;
+        updateState(); // A feed's flush timer runs outside a pass.
+        EntryMark entry = findCursorEntry(subscription);
         context.beginMessage(batchEncoder)
                 .pairId(pairId)
                 .subscriptionId(subscription.subscriptionId)
@@ -192,8 +198,37 @@ final class BatchWriter {
             context.sendMessage(subscription.connection, payload.getBuffer(), 0, payload.getLength());
         }
         subscription.connection.setUnsolicited(false);
-        subscription.sentCursor = subscription.scannedCursor;
+        subscription.epochSent = true;
         subscription.answered = true;
+        recordSentState(subscription);
+    }
+
+    private void addStatusRow(Subscription subscription) {
+        EntryMark entry = findCursorEntry(subscription);
+        subscription
+                .connection
+                .addStatus(pairId, subscription.subscriptionId, subscription.sentCursor)
+                .cursor(subscription.scannedCursor)
+                .entrySequence(entry.sequence())
+                .entryTimestampNanos(entry.timestampNanos())
+                .firstAmbiguousSequence(firstAmbiguousSequence)
+                .creditLimit(orderCreditLimit)
+                .cancelCreditLimit(cancelCreditLimit)
+                .expectedDelayMicros(expectedDelayMicros)
+                .refusedGrowth(refusedGrowth);
+        recordSentState(subscription);
+    }
+
+    /** The entry of any outcome from the cursor on identifies the cursor's history. */
+    private EntryMark findCursorEntry(Subscription subscription) {
+        long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
+        return sequence < outcomes.getNextSequence()
+                ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
+                : EntryMark.NONE;
+    }
+
+    private void recordSentState(Subscription subscription) {
+        subscription.sentCursor = subscription.scannedCursor;
         subscription.sentStateVersion = stateVersion;
         subscription.sentAppliedSequence = replica == null ? 0 : replica.getAppliedSequence();
     }

@@ -32,6 +32,9 @@ public final class Subscription {
     /** Whether the subscriber has been sent the current credits. */
     boolean answered;
 
+    /** Whether an OutcomeBatch has named the epoch, which rows omit. */
+    boolean epochSent;
+
     /** The {@link BatchWriter}'s stateVersion at the time of the last batch. */
     int sentStateVersion;
 

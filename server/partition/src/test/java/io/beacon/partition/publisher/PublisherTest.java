@@ -2,6 +2,8 @@ package io.beacon.partition.publisher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Feature;
@@ -79,17 +81,18 @@ class PublisherTest {
     }
 
     @Test
-    void shouldSendABatchOnlyAsTheFirstAnswerAndWhenALimitChanges() {
+    void shouldSendABatchOnlyAsTheFirstAnswerAndAStatusOnlyWhenALimitChanges() {
         Subscriber gateway = addSubscriber(1, 0);
         publishOutcomes(1, 2, 1);
         publishOutcomes(1);
-        assertThat(gateway.batchCount).isEqualTo(1);
+        assertThat(gateway.statusCursors).isEmpty();
 
         admission.setRefusingOrders(true);
         publishOutcomes(1);
         publishOutcomes(1);
 
-        assertThat(gateway.batchCount).isEqualTo(2);
+        assertThat(gateway.batchCount).isEqualTo(1);
+        assertThat(gateway.statusCursors).as("precedes the next outcome").containsExactly(4L);
         assertThat(gateway.creditLimit).isZero();
         assertThat(gateway.sequences).containsExactly(1L, 3L, 4L, 5L, 6L);
     }
@@ -260,13 +263,14 @@ class PublisherTest {
         }
     }
 
-    private static final class Subscriber implements Connection {
+    private static final class Subscriber implements Connection, OutcomeRowReader.Handler {
         private final OutcomeCodec.Decoder decoder = new OutcomeCodec.Decoder();
         private final List<Long> sequences = new ArrayList<>();
         private long cursor;
         private long queuedBytes;
         private int callCount;
         private int batchCount;
+        private final List<Long> statusCursors = new ArrayList<>();
         private int creditLimit;
         private int shortAckCount;
         private SubscriptionRejection rejection;
@@ -288,12 +292,8 @@ class PublisherTest {
                 UnsafeBuffer frame = new UnsafeBuffer(new byte[length + payloadLength]);
                 frame.putBytes(0, message, 0, length);
                 frame.putBytes(length, payload, payloadOffset, payloadLength);
-                new OutcomeRowReader().readFrame(frame, 0, frame.capacity(), (row, rowOutcomes, offset) -> {
-                    assertThat(rejection).isNull();
-                    assertThat(row.previousCursor()).isEqualTo(cursor);
-                    recordOutcomes(rowOutcomes, offset, row.outcomeCount());
-                    cursor = sequences.get(sequences.size() - 1);
-                });
+                assertThat(rejection).isNull();
+                new OutcomeRowReader().readFrame(frame, 0, frame.capacity(), this);
                 return;
             }
             OutcomeBatchDecoder batch = Messages.wrapMessage(new OutcomeBatchDecoder(), message, 0);
@@ -303,6 +303,21 @@ class PublisherTest {
             batchCount++;
             int outcomeCount = decoder.decodePayload(payload, payloadOffset, payloadLength);
             recordOutcomes(decoder.getOutcomes(), 0, outcomeCount);
+        }
+
+        @Override
+        public void onRow(OutcomeRowDecoder row, DirectBuffer buffer, int offset) {
+            assertThat(row.previousCursor()).isEqualTo(cursor);
+            recordOutcomes(buffer, offset, row.outcomeCount());
+            cursor = sequences.get(sequences.size() - 1);
+        }
+
+        @Override
+        public void onStatus(OutcomeRowDecoder row, OutcomeStatusDecoder status) {
+            assertThat(row.previousCursor()).isEqualTo(cursor);
+            cursor = status.cursor();
+            creditLimit = status.creditLimit();
+            statusCursors.add(cursor);
         }
 
         private void recordOutcomes(DirectBuffer buffer, int firstOffset, int outcomeCount) {
