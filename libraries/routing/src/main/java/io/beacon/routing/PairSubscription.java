@@ -3,7 +3,6 @@ package io.beacon.routing;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
@@ -12,6 +11,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
@@ -342,7 +342,12 @@ public final class PairSubscription {
         state = State.ACTIVE;
         emittingPartitionId = batch.partitionId();
         retryNanos = MIN_RETRY_NANOS;
-        recordPairState(batch.firstAmbiguousSequence(), batch.creditLimit(), batch.cancelCreditLimit(), batch.expectedDelayMicros(), batch.refusedGrowth());
+        recordPairState(
+                batch.firstAmbiguousSequence(),
+                batch.creditLimit(),
+                batch.cancelCreditLimit(),
+                batch.expectedDelayMicros(),
+                batch.refusedGrowth());
         deliverOutcomes(batch, buffer, offset, length);
         if (state == State.ACTIVE && !commandStreamOpen) {
             openCommandStream();
@@ -351,10 +356,16 @@ public final class PairSubscription {
 
     void onOutcomeStatus(OutcomeRowDecoder row, OutcomeStatusDecoder status) {
         if (checkRow(row)) {
-            recordPairState(status.firstAmbiguousSequence(), status.creditLimit(), status.cancelCreditLimit(), status.expectedDelayMicros(), status.refusedGrowth());
+            recordPairState(
+                    status.firstAmbiguousSequence(),
+                    status.creditLimit(),
+                    status.cancelCreditLimit(),
+                    status.expectedDelayMicros(),
+                    status.refusedGrowth());
             cursor = Math.max(cursor, status.cursor());
             advanceCursorEntry(status.entrySequence(), status.entryTimestampNanos());
-            listener.onOutcomes(emittingPartitionId, epoch, table.getOutcomeDecoder().getOutcomes(), 0, 0);
+            listener.onOutcomes(
+                    emittingPartitionId, epoch, table.getOutcomeDecoder().getOutcomes(), 0, 0);
         }
     }
 
@@ -437,7 +448,8 @@ public final class PairSubscription {
         return true;
     }
 
-    private void recordPairState(long ambiguousSequence, int orderLimit, int cancelLimit, int delayMicros, RefusedGrowth growth) {
+    private void recordPairState(
+            long ambiguousSequence, int orderLimit, int cancelLimit, int delayMicros, RefusedGrowth growth) {
         // An owner that has released its book still publishes the last outcomes.
         if (ambiguousSequence != Cursors.UNKNOWN_SEQUENCE) {
             firstAmbiguousSequence = ambiguousSequence;

@@ -1,9 +1,9 @@
 package io.beacon.routing;
 
-import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.codec.OwnerConfirmedDecoder;
 import io.beacon.protocol.codec.RouteDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;

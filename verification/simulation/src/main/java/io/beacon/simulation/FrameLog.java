@@ -1,7 +1,5 @@
 package io.beacon.simulation;
 
-import io.beacon.protocol.codec.OutcomeRowDecoder;
-import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
@@ -42,7 +40,9 @@ import io.beacon.protocol.codec.MigrationProbeDecoder;
 import io.beacon.protocol.codec.MigrationProgressDecoder;
 import io.beacon.protocol.codec.NewOrderDecoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
 import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.RefusalDecoder;

@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
@@ -18,6 +17,7 @@ import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeRowDecoder;
 import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.StreamOutcomesDecoder;
@@ -143,7 +143,8 @@ final class SafetyMonitor implements FrameObserver {
                         + Messages.wrapMessage(new LossEvidenceDecoder(), buffer, offset));
             case JournalAppendDecoder.TEMPLATE_ID -> checkAppend(sender, buffer, offset, length);
             case OutcomeBatchDecoder.TEMPLATE_ID -> checkOutcomeBatch(sender, receiver, buffer, offset, length);
-            case OutcomeRowsDecoder.TEMPLATE_ID -> outcomeRows.readFrame(buffer, offset, length, new RowCheck(sender, receiver));
+            case OutcomeRowsDecoder.TEMPLATE_ID ->
+                outcomeRows.readFrame(buffer, offset, length, new RowCheck(sender, receiver));
             case ExecutionReportDecoder.TEMPLATE_ID -> {
                 Messages.wrapMessage(report, buffer, offset);
                 checkOutcome(sender, report.pairId(), report.outcome());
@@ -228,8 +229,10 @@ final class SafetyMonitor implements FrameObserver {
         }
 
         private void checkEpochIsNamed(OutcomeRowDecoder row) {
-            if (!answeredSubscriptions.contains(new SubscriptionKey(sender, receiver, row.pairId(), row.subscriptionId()))) {
-                throw new Violation("a row without an epoch: row=" + row + ", sender=" + sender.getHost().getName());
+            if (!answeredSubscriptions.contains(
+                    new SubscriptionKey(sender, receiver, row.pairId(), row.subscriptionId()))) {
+                throw new Violation("a row without an epoch: row=" + row + ", sender="
+                        + sender.getHost().getName());
             }
         }
     }

@@ -3,16 +3,15 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.agrona.DirectBuffer;
-import io.beacon.protocol.codec.OutcomeRowDecoder;
-import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.cluster.Role;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
 import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.codec.OwnerHeartbeatDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +47,8 @@ class IdleSubscriptionTest {
         public void onRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
             int lastOffset = offset + (row.outcomeCount() - 1) * Records.OUTCOME_LENGTH;
             if (row.pairId() == ScriptedRun.PAIR_ID) {
-                cursorsByHost.put(host, new OutcomeDecoder().wrap(outcomes, lastOffset).sequence());
+                cursorsByHost.put(
+                        host, new OutcomeDecoder().wrap(outcomes, lastOffset).sequence());
             }
         }
 

@@ -2,11 +2,11 @@ package io.beacon.routing.rows;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeRowDecoder;
 import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import org.agrona.DirectBuffer;
 
 /** Iterates over the rows of one OutcomeRows frame at a time. All connections of a thread can share it. */
@@ -38,8 +38,8 @@ public final class OutcomeRowReader {
                 handler.onRow(row, payload.getOutcomes(), firstIndex * OUTCOME_LENGTH);
                 firstIndex += outcomeCount;
             } else {
-                throw new IllegalArgumentException(
-                        "a row exceeds the frame's outcomes: pairId=" + row.pairId() + ", outcomeCount=" + outcomeCount);
+                throw new IllegalArgumentException("a row exceeds the frame's outcomes: pairId=" + row.pairId()
+                        + ", outcomeCount=" + outcomeCount);
             }
         }
     }

@@ -2,11 +2,11 @@ package io.beacon.routing.rows;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.protocol.codec.OutcomeStatusEncoder;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeRowEncoder;
 import io.beacon.protocol.codec.OutcomeRowsEncoder;
+import io.beacon.protocol.codec.OutcomeStatusEncoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.runtime.Connection;
 import org.agrona.DirectBuffer;

@@ -2,8 +2,6 @@ package io.beacon.partition.publisher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.protocol.codec.OutcomeRowDecoder;
-import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Feature;
@@ -22,7 +20,9 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
 import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.protocol.codec.OutcomeStatusDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
