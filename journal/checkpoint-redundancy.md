@@ -57,6 +57,9 @@ seconds matter more than the times. The pairs were idle and had a fresh checkpoi
 A cold start alone took 15 to 19 CPU seconds in these runs, so that difference has an error of about 4. The last two rows still grow with the log, because both copy every archive file.
 [An archive store](archive-store.md) would remove that.
 
+The random simulation deletes checkpoints, replaces three disks in turn, and takes and restores backups (`CheckpointCheck`). With the repair disabled, seeds 6, 25 and 53 of the
+first 100 reported a ready group without a second copy. A discarded history's checkpoint stops the pairs by design, so only `CheckpointRedundancyTest` covers that.
+
 ## What failed
 
 - A replica published its inventory every 250 ms, also after a repair. The next replacement within that time looked like a loss to the owner, which stored a needless checkpoint.

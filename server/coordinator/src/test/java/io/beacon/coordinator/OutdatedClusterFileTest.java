@@ -11,6 +11,8 @@ import io.beacon.cluster.Role;
 import io.beacon.cluster.Zones;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.AppliedFiles;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator-0 applies a changed cluster file, and then a coordinator with the original file leads. */
 class OutdatedClusterFileTest {
@@ -163,6 +166,20 @@ class OutdatedClusterFileTest {
 
         assertThat(getCatalog().members()).contains(added);
         assertThat(getCatalog().pairs()).isEqualTo(originalFile.pairs());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore applies the leader's file, whose members may replace lost machines",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotApplyAnOutdatedFileAfterARestore() throws IOException {
+        Catalog laterFile = electLeaderWithUnknownOutdatedFile();
+
+        cluster.markJournalRestored();
+
+        checkPromise(
+                getCatalog().zones().equals(laterFile.zones()),
+                "zones=" + getCatalog().zones());
     }
 
     @Test
