@@ -87,20 +87,9 @@ enum AdmissionRegime {
     /** 2,000 orders at once, which take about 25 ms. */
     SHORT_BURST(2, 64, 0, load -> measureBurst(load, 2_000)),
     /** 3,000 orders at once, directly after the time to a result has risen to 20 ms. */
-    DISTANT_BURST(
-            2,
-            512,
-            0,
-            load -> measureChange(load, () -> {
-                delayJournalLinks(load, 5);
-                for (Member gateway : load.run.cluster.catalog.getMembers(Role.GATEWAY)) {
-                    load.run
-                            .world
-                            .getNetwork()
-                            .setLinkDelayNanos(load.run.source.host(), gateway.host(), 5 * MILLISECOND);
-                }
-                load.flow.sendOrders(3_000);
-            })),
+    DISTANT_BURST(2, 512, 0, load -> measureDistantBurst(load, 5)),
+    /** The same with 80 ms. */
+    MORE_DISTANT_BURST(2, 512, 0, load -> measureDistantBurst(load, 20)),
     /** 10,000 orders at once, which would take 125 ms. */
     LONG_BURST(2, 64, 0, load -> measureBurst(load, 10_000)),
     /** 1.5 times the matcher's capacity of 40, with retries. */
@@ -239,6 +228,20 @@ enum AdmissionRegime {
         load.startMeasurement();
         applyChange.run();
         load.sendFor(1_000);
+    }
+
+    /** delayMillis applies to each direction of the links to the journal and to the gateways. */
+    private static void measureDistantBurst(AdmissionLoad load, int delayMillis) {
+        measureChange(load, () -> {
+            delayJournalLinks(load, delayMillis);
+            for (Member gateway : load.run.cluster.catalog.getMembers(Role.GATEWAY)) {
+                load.run
+                        .world
+                        .getNetwork()
+                        .setLinkDelayNanos(load.run.source.host(), gateway.host(), delayMillis * MILLISECOND);
+            }
+            load.flow.sendOrders(3_000);
+        });
     }
 
     private static void measureOverload(AdmissionLoad load, int rate) {

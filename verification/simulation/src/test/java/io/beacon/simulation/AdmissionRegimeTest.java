@@ -45,6 +45,16 @@ class AdmissionRegimeTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "an idle pair's credits grow only with each result, which takes most of the permitted wait",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRefuseNoOrderOfABurstOnADistantIdlePair() {
+        long refusalCount = AdmissionRegime.MORE_DISTANT_BURST.measureResult(1).refusalCount();
+
+        checkPromise(refusalCount == 0, "refusalCount=" + refusalCount);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "MATCHER_OVERLOAD, 37, 25, 50",
