@@ -48,6 +48,13 @@ In the simulator, 20 simultaneous handoffs from a source with 40% of a CPU took 
 for two thirds of the time still loses its pairs by takeovers, as [evacuation.md](evacuation.md) found. Either way, one token pays for all pairs and their returns. That entry rejected this,
 because one false verdict would move a thousand pairs. Only pairs that have traded in the last half second move, which bounds the cost by the partition's activity.
 
+Real processes disagreed. With 200 pairs and 30,000 commands/s, on a machine with two to three runnable threads per core, 40 handoffs from a source with 40% of a CPU ended after 0.4 to 1.2 s,
+while 40 takeovers from a paused one took 80 ms. I suspect the connection that each handoff opens. A handoff that has taken 80 ms therefore makes its source count as starved. One connection for
+all handoffs between two partitions would be the remedy; it was not built.
+
+That run also returned a paused partition's pairs 2 ms after the pause. Its probe thread had answered before its event loop, so no heartbeat arrived during the verdict, and the partition counted as ready throughout.
+And it evacuated one partition that had no fault, when the machine's scheduler stalled its probe thread for 70% of the time.
+
 ## The whole scenario
 
 A simulation with the members, zones and faults of `slow-machines`, but 60 pairs and a small hot book, had a p99 of 2 ms. The first second of the slow partition had 5 ms, that of the

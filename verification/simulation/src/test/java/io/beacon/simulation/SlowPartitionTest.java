@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +41,34 @@ class SlowPartitionTest {
         assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000))
                 .isLessThan(250);
         assertThat(fixture.countTakeovers()).isZero();
+    }
+
+    @Test
+    void shouldReplaceHandoffsThatTakeLongByTakeovers() {
+        SlowMemberFixture fixture = new SlowMemberFixture(1, 3);
+        Member slow = fixture.getPartition(0);
+
+        fixture.run.cluster.getProcess(slow).setCpuCost(frameCount -> frameCount * 2 * MILLISECOND / 3);
+        fixture.stallPeriodically(slow, 6, 4);
+
+        assertThat(fixture.measureEvacuationMillis(slow, 2_000)).isLessThan(250);
+    }
+
+    /** The probe thread responds before the event loop has read its backlog. */
+    @Test
+    void shouldReturnNoPairDirectlyAfterAPause() {
+        SlowMemberFixture fixture = new SlowMemberFixture(1, 3);
+        ScriptedRun run = fixture.run;
+        run.world.runFor(8 * SECOND);
+
+        AtomicLong roundNanos = new AtomicLong(300 * MILLISECOND);
+        run.cluster.getProcess(run.source).setCpuCost(frameCount -> roundNanos.getAndSet(0));
+        run.world.runFor(5 * MILLISECOND);
+        run.injectFault(run.source, NodeFault.PAUSE, 250 * MILLISECOND);
+        run.world.runFor(2 * SECOND);
+
+        assertThat(fixture.countTakeovers()).isGreaterThanOrEqualTo(TRADING_PAIR_COUNT_PER_PARTITION);
+        assertThat(fixture.countTradingPairs(run.source)).isZero();
     }
 
     @Test

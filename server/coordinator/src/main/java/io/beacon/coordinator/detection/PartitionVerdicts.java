@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.health.MemberHealth;
 import io.beacon.coordinator.health.ReachabilityMatrix;
 import io.beacon.coordinator.health.ReachabilityMatrix.Column;
 import io.beacon.coordinator.health.ReachabilityMatrix.Execution;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class PartitionVerdicts {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionVerdicts.class);
     static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
+
+    /** A slow partition that needs longer for a handoff counts as starved. See journal/slow-members.md. */
+    private static final long MAX_HANDOFF_NANOS = MILLISECONDS.toNanos(80);
 
     private final Environment environment;
     private final CoordinatorContext context;
@@ -181,6 +185,7 @@ public final class PartitionVerdicts {
             partition.verdict = candidate;
 
             partition.verdictNanos = clock.getNanos();
+            partition.readyNanos = clock.getNanos(); // A probe may end a pause before the next heartbeat.
         }
     }
 
@@ -223,10 +228,18 @@ public final class PartitionVerdicts {
                 : Heartbeats.TIMED_OUT;
     }
 
-    private static Execution classifyExecution(PartitionView partition) {
+    private Execution classifyExecution(PartitionView partition) {
         if (partition.process.isPaused(partition.pauseTimeoutNanos)) {
             return Execution.PAUSED;
         }
-        return partition.health.isStarved() ? Execution.THROTTLED : Execution.RUNNING;
+        return partition.health.isStarved() || hasOverdueHandoff(partition) ? Execution.THROTTLED : Execution.RUNNING;
+    }
+
+    private boolean hasOverdueHandoff(PartitionView partition) {
+        return partition.health.getState() == MemberHealth.State.DELAYING
+                && context.migrations.getActiveRecords().stream()
+                        .anyMatch(migration -> migration.automatic()
+                                && migration.sourcePartitionId() == partition.getId()
+                                && clock.getEpochNanos() - migration.requestEpochNanos() >= MAX_HANDOFF_NANOS);
     }
 }

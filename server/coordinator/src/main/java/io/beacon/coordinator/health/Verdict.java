@@ -3,7 +3,7 @@ package io.beacon.coordinator.health;
 /** What the {@link ReachabilityMatrix} shows about one partition. */
 public enum Verdict {
     HEALTHY(0),
-    /** Its results are late, and it stalls for most of the time or has a slow link, unlike most other partitions. */
+    /** Its results are late, and it is too slow for a handoff, unlike most other partitions. */
     STARVED(0),
     /** Its process has been paused for longer than usual. It may continue, so only a pair with a current copy leaves it. */
     PAUSED(0),
