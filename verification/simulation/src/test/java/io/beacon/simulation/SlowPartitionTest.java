@@ -48,7 +48,7 @@ class SlowPartitionTest {
         SlowMemberFixture fixture = new SlowMemberFixture(1, 3);
         Member slow = fixture.getPartition(0);
 
-        fixture.run.cluster.getProcess(slow).setCpuCost(frameCount -> frameCount * 2 * MILLISECOND / 3);
+        fixture.run.cluster.getProcess(slow).setCpuCost(frameCount -> frameCount * 2L * MILLISECOND / 3);
         fixture.stallPeriodically(slow, 6, 4);
 
         assertThat(fixture.measureEvacuationMillis(slow, 2_000)).isLessThan(250);
@@ -101,7 +101,7 @@ class SlowPartitionTest {
         ScriptedRun run = fixture.run;
         for (Member partition : fixture.getPartitions()) {
             StallTrace trace = partition.index() == 0 ? StallTrace.BECOMES_SLOW : StallTrace.NOISY;
-            run.simulation.injector.replayStalls(partition, trace, 5 * partition.index() * SECOND, 100 * SECOND);
+            run.simulation.injector.replayStalls(partition, trace, 5L * partition.index() * SECOND, 100 * SECOND);
         }
 
         run.world.runFor(3 * SECOND);
