@@ -5,7 +5,8 @@
 Each run read every earlier file again, which is 45 TB a month at the target venue. It now reads the newest one, which proves that the source continues the same history, and the
 next 256 MiB in rotation. `--verify-all` keeps the former check. The cost is that a damaged old file is found later: an hourly backup audits 180 GB a month, so a large
 venue must schedule the full check itself. A budget in proportion to the new files was rejected, because a run after a long pause would then take twice as long.
-The gain was not timed. At 19.9M entries the whole backup had only 300 MB.
+A first version also left missing and truncated files to the rotation, and so exited with 0 for a backup that could not be restored; an independent model-run check found that.
+Every run now reads each file's footer and directory, which still grows with the number of files. The gain was not timed. At 19.9M entries the whole backup had only 300 MB.
 
 A first backup, a change of its source, a restore and a replica's replacement still copy every archive file.
 

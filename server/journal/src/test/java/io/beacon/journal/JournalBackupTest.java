@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -210,7 +211,8 @@ class JournalBackupTest {
         assertThat(getBackupPath(3)).hasBinaryContent(intactContent);
 
         Files.delete(getBackupPath(2));
-        backup.updateBackup(client, catalog, catalogReader);
+        Files.write(getBackupPath(3), Arrays.copyOf(intactContent, intactContent.length / 2));
+        oneFilePerRun.updateBackup(client, catalog, catalogReader);
         restoreReplica("journal-1", null);
         assertRestoredLog("journal-1", 5);
     }

@@ -98,6 +98,7 @@ public final class GroupBackup {
             throw new MismatchException("the backup of journal-" + files.memberIndex()
                     + " is damaged; use a new directory: " + e.getMessage());
         }
+        replaceIncompleteFiles(source, files, newestId);
         auditCopiedFiles(source, files, newestId);
     }
 
@@ -135,7 +136,7 @@ public final class GroupBackup {
 
     /**
      * Reads files up to newestId as a restore would, and copies each damaged or missing one again. It continues after the last file of
-     * the previous run, so a run's time does not depend on the age of the backup.
+     * the previous run, so a run reads a bounded part of the backup.
      */
     private void auditCopiedFiles(BackupSource source, JournalFiles files, long newestId) throws IOException {
         ArchiveReader reader = new ArchiveReader(files);
@@ -150,12 +151,29 @@ public final class GroupBackup {
             try {
                 reader.verifyFile(fileId);
             } catch (DamageException e) {
-                LOG.warn("replacing a damaged file of the backup; check its disk: {}", e.getMessage());
-                files.writeVerifiedArchive(fileId, source.readFile(fileId));
+                replaceFile(source, files, fileId, e);
                 reader.evictIndex(fileId);
             }
             auditedBytes += files.readArchive(fileId, DiskFile::getSize);
         }
+    }
+
+    /** Reads only each file's footer and directory, which a missing or truncated file lacks. */
+    private static void replaceIncompleteFiles(BackupSource source, JournalFiles files, long newestId)
+            throws IOException {
+        for (long fileId = 1; fileId <= newestId; fileId++) {
+            try {
+                var unused = new ArchiveReader(files).readClusterId(fileId);
+            } catch (DamageException e) {
+                replaceFile(source, files, fileId, e);
+            }
+        }
+    }
+
+    private static void replaceFile(BackupSource source, JournalFiles files, long fileId, DamageException damage)
+            throws IOException {
+        LOG.warn("replacing a damaged file of the backup; check its disk: {}", damage.getMessage());
+        files.writeVerifiedArchive(fileId, source.readFile(fileId));
     }
 
     /** Each file must continue every log exactly where the backup ends, whatever the source now has under the earlier identifiers. */
