@@ -60,9 +60,9 @@ class OrderBurstTest {
 
     @Test
     void shouldRefuseNoOrderThatArrivesDuringAShortBacklog() {
-        // In a few seeds, no order of the second burst waits in the gateway. Further seeds replace them.
+        // In some seeds, no order of the second burst waits in the gateway. Further seeds replace them.
         int backlogSeedCount = 0;
-        for (long seed = 1; seed <= 1100 && backlogSeedCount < 1000; seed++) {
+        for (long seed = 1; seed <= 1500 && backlogSeedCount < 1000; seed++) {
             sendTwoBursts(seed);
             checkPromise(run.trader.getRefusalCount() == 0, "seed=" + seed);
             backlogSeedCount += hasQueuedOrders() ? 1 : 0;
@@ -74,7 +74,7 @@ class OrderBurstTest {
     void shouldRarelyRefuseAnOrderThatArrivesDuringAShortBacklog() {
         int backlogSeedCount = 0;
         int refusalSeedCount = 0;
-        for (long seed = 1; seed <= 220 && backlogSeedCount < 200; seed++) {
+        for (long seed = 1; seed <= 300 && backlogSeedCount < 200; seed++) {
             sendTwoBursts(seed);
             refusalSeedCount += run.trader.getRefusalCount() > 0 ? 1 : 0;
             backlogSeedCount += hasQueuedOrders() ? 1 : 0;
