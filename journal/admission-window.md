@@ -44,6 +44,7 @@ That version was committed, and had two regressions that no regime covered. A te
 | **A window that serves under two thirds of the rate that it assumes is enlarged at once** | By Little's law, that ratio includes the hops that the owner cannot time. With four fifths, `LOOP_OVERLOAD` had a p50 of 37, against 26 |
 | Credits of 4 times the recent results, instead of 2 | `LONG_BURST` takes 61. With 2.25, rounding still quadruples them in a burst's first round trips |
 | Credits fall back to 256 | Each fall sent a batch to every subscriber of an idle pair. They now stay at up to 1,024 |
+| A first pause counts toward the capacity if the demand has risen too | A surge on a starved owner (`EvacuationTest`) has a p99 under 50, from 60. The table below precedes this step; nine of its regimes without refusals still have none |
 
 Rejected by argument: a minimum filter with a periodic drain, as in BBR, needs two round trips of 41 ms to learn a longer base delay, and gateways refuse after 50. A regression of delay on
 the work in flight finds a slope below the capacity too, by Little's law. Refusals by the owner, as in CoDel, need a new message and cost the overloaded thread.

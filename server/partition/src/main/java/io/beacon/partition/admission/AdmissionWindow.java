@@ -103,7 +103,7 @@ final class AdmissionWindow {
         gapNanos += periodNanos;
         updateRates(periodNanos, demandWork);
         if (periodWork > 0) {
-            updateCapacity();
+            updateCapacity(demandWork);
         }
         if (resultCount > 0) {
             updateBaseDelay(periodNanos, commitDelaySumNanos / resultCount);
@@ -178,10 +178,11 @@ final class AdmissionWindow {
         baseDelayNanos += Math.min((delayNanos - baseDelayNanos) * elapsedNanos / AVERAGE_NANOS, maxRiseNanos);
     }
 
-    /** A pause lowers the capacity only if a queue from before it has not drained. */
-    private void updateCapacity() {
+    /** A pause lowers the capacity only if a queue from before it has not drained, or if the demand has risen too. */
+    private void updateCapacity(double demandWork) {
         boolean paused = periodWork < usualRate * (gapNanos - ONSET_DELAY_NANOS);
-        boolean counted = overloaded || queued || (delayed && !paused);
+        boolean demandRisen = demandWork > deficitWork + usualRate * getDurationNanos();
+        boolean counted = overloaded || queued || (paused ? demandRisen : delayed);
         double decay = StrictMath.exp(-gapNanos / AVERAGE_NANOS);
         delayedWork = counted ? delayedWork * decay + periodWork : 0;
         delayedNanos = counted ? delayedNanos * decay + gapNanos : 0;
