@@ -25,6 +25,6 @@ class ProtocolVersionTest {
         assertThat("version=" + ProtocolVersions.NEWEST_VERSION + ", checksum=" + checksum.getValue())
                 .as("increment ProtocolVersions.NEWEST_VERSION if the last release would misread the changed messages,"
                         + " and record the new values here")
-                .isEqualTo("version=8, checksum=2973460874");
+                .isEqualTo("version=8, checksum=3882488468");
     }
 }
