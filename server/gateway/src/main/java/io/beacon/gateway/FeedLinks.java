@@ -61,6 +61,11 @@ final class FeedLinks {
     private @Nullable PartitionLinks partitionLinks;
     private int lastRequestId;
 
+    /** The last read that has ended after a feed's answer. */
+    private int lastServedRequestId = Integer.MAX_VALUE;
+
+    private long lastServedNanos;
+
     FeedLinks(Environment environment, Catalog catalog, GatewaySettings settings) {
         this.environment = environment;
         this.catalog = catalog;
@@ -144,6 +149,8 @@ final class FeedLinks {
         private final Set<Connection> askedConnections = new LinkedHashSet<>();
         private int feedIndex;
         private int timeoutCount;
+        private int lastConcurrentRequestId;
+        private boolean answeredByFeed;
         private @Nullable Connection connection;
         private Environment.@Nullable Cancellable timer;
 
@@ -171,6 +178,7 @@ final class FeedLinks {
                 reader.encodeRequest(message, requestId);
                 connection.send(message.getBuffer(), message.getLength());
             }
+            lastConcurrentRequestId = lastRequestId;
             restartTimer();
             if (connection == null || timeoutCount == MAX_TIMEOUT_DOUBLING_COUNT) {
                 reader.onFeedsUnavailable();
@@ -201,10 +209,19 @@ final class FeedLinks {
 
         void close() {
             suspend();
-            readsByRequestId.remove(requestId);
+            if (readsByRequestId.remove(requestId) != null && answeredByFeed) {
+                lastServedRequestId = requestId;
+                lastServedNanos = environment.getMonotonicNanos();
+            }
             message.beginMessage(new CancelReadEncoder()).requestId(requestId);
             askedConnections.forEach(asked -> asked.send(message.getBuffer(), message.getLength()));
             askedConnections.clear();
+        }
+
+        /** Counts only the reads that were open at the last attempt. Each of them ends once, so this cannot stay true. */
+        private boolean hasConcurrentReadProgress() {
+            return lastServedRequestId <= lastConcurrentRequestId
+                    && environment.getMonotonicNanos() - lastServedNanos < timeoutNanos;
         }
 
         private void restartTimer() {
@@ -212,7 +229,12 @@ final class FeedLinks {
             timer = environment.schedule(timeoutNanos << timeoutCount, this::onTimeout);
         }
 
+        /** An owner would replay the pair only to overtake a feed that is working through a backlog of reads. */
         private void onTimeout() {
+            if (connection != null && timeoutCount == MAX_TIMEOUT_DOUBLING_COUNT - 1 && hasConcurrentReadProgress()) {
+                timer = environment.schedule(timeoutNanos, this::onTimeout);
+                return;
+            }
             if (connection != null) {
                 timeoutCount = Math.min(timeoutCount + 1, MAX_TIMEOUT_DOUBLING_COUNT);
                 feedIndex++;
@@ -242,6 +264,7 @@ final class FeedLinks {
                 OutcomeBatchDecoder batch = Messages.wrapMessage(batchDecoder, buffer, offset);
                 Read read = readsByRequestId.get(Math.abs(batch.subscriptionId()));
                 if (read != null && read.pairId == batch.pairId()) {
+                    read.answeredByFeed = batch.subscriptionId() > 0;
                     read.reader.onBatch(batch, buffer, offset, length);
                 }
             }
