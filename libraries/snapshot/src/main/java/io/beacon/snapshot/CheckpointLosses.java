@@ -57,6 +57,19 @@ public final class CheckpointLosses {
         return newest == null || !newest.lost ? NO_LOSS : newest.sequence;
     }
 
+    /** Returns whether two servers are reachable, and none lists a checkpoint of pair at or after sequence. */
+    public boolean isUnlisted(PairDefinition pair, long sequence) {
+        return getListedSequence(pair) < sequence
+                && pair.journalGroup() < groups.size()
+                && groups.get(pair.journalGroup()).servers.countCurrentInventories() >= CheckpointSurvey.COPY_COUNT;
+    }
+
+    /** Returns the last entry of the newest checkpoint that a server lists, or 0. */
+    public long getListedSequence(PairDefinition pair) {
+        NewestCheckpoint newest = findNewest(pair);
+        return newest == null ? 0 : newest.sequence;
+    }
+
     /** Call it after a store, which the servers report only later. */
     public void clearLoss(PairDefinition pair) {
         NewestCheckpoint newest = findNewest(pair);

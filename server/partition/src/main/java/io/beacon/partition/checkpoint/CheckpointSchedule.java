@@ -26,6 +26,12 @@ public final class CheckpointSchedule {
      */
     private static final long ACTIVE_SECONDS_PER_INTERVAL = 600;
 
+    /** A migration's source announces its final store in advance. That has failed if no server lists it after this time. */
+    private static final long FINAL_STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Lengthens that timeout for a large book. It is about the lowest rate of a store, 4 MB/s. */
+    private static final long FINAL_STORE_NANOS_PER_BYTE = 250;
+
     private static final long DELEGATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** After this many intervals without a checkpoint from the standby, the owner stores one. */
@@ -137,7 +143,9 @@ public final class CheckpointSchedule {
 
     /** Also true for a store that is delegated, because the delegation may expire. */
     public boolean isOwnerStorePending(PairReplica replica) {
-        return runningStore != null || isDue(replica, intervalFactor);
+        return runningStore != null
+                || isDue(replica, intervalFactor)
+                || (isNewestUnlisted(replica) && !hasFinalStoreTimedOut(replica));
     }
 
     public boolean isStandbyStorePending(PairReplica replica) {
@@ -180,7 +188,19 @@ public final class CheckpointSchedule {
     }
 
     private long getRemainingSequence(PairReplica replica) {
-        return context.getCheckpointLosses().getRemainingSequence(replica.getDefinition());
+        CheckpointLosses losses = context.getCheckpointLosses();
+        return isNewestUnlisted(replica) && hasFinalStoreTimedOut(replica)
+                ? losses.getListedSequence(replica.getDefinition())
+                : losses.getRemainingSequence(replica.getDefinition());
+    }
+
+    private boolean isNewestUnlisted(PairReplica replica) {
+        return context.getCheckpointLosses().isUnlisted(replica.getDefinition(), newestSequence);
+    }
+
+    private boolean hasFinalStoreTimedOut(PairReplica replica) {
+        return context.getNanos() - checkpointNanos
+                > FINAL_STORE_TIMEOUT_NANOS + replica.getSizeBytes() * FINAL_STORE_NANOS_PER_BYTE;
     }
 
     private boolean isDue(PairReplica replica, double intervalCount) {
