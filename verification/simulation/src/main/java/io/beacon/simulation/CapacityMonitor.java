@@ -4,10 +4,7 @@ import io.beacon.cluster.Member;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.simulation.ReportedLoads.Copy;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Computes a lower bound of a slow member's utilization: its load since {@link #startInterval}, divided by its capacity in the plan. */
@@ -51,13 +48,11 @@ final class CapacityMonitor {
                 - initialWorkCountsByPartitionId.getOrDefault(partition.index(), 0L);
         long minOutcomeCount = 0;
         double commitUtilization = 0;
-        List<Long> commandCounts = new ArrayList<>();
         for (Map.Entry<Integer, Copy> entry : loads.copiesByPartitionId
                 .getOrDefault(partition.index(), Map.of())
                 .entrySet()) {
             if (entry.getValue().role() != PairRole.STANDBY) {
                 minOutcomeCount += countSentCommands(entry.getKey());
-                commandCounts.add(countSentCommands(entry.getKey()));
                 requiredUnits += countUnappliedCommands(entry.getKey(), entry.getValue());
                 commitUtilization = Math.max(commitUtilization, computeCommitUtilization(entry.getKey(), delayNanos));
             }
@@ -65,7 +60,6 @@ final class CapacityMonitor {
         PartitionSettings settings = simulation.cluster.plan.partition();
         double matcherUtilization = computeUtilization(requiredUnits, settings.roundWorkUnits(), delayNanos);
         double publisherUtilization = computeUtilization(minOutcomeCount, 1 << settings.queueChunkShift(), delayNanos);
-        commitUtilization = Math.max(commitUtilization, computePipelineUtilization(commandCounts, delayNanos));
         return Math.max(commitUtilization, Math.max(matcherUtilization, publisherUtilization));
     }
 
@@ -78,24 +72,6 @@ final class CapacityMonitor {
                 countSentCommands(pairId),
                 simulation.cluster.plan.partition().maxUnappliedEntryCount(),
                 2 * delayNanos);
-    }
-
-    /**
-     * An owner's entry is unapplied for three rounds, because the matching thread's result arrives in a later round. Only
-     * sliceWorkUnits entries per round, of all pairs together, are matched inline and save that one.
-     */
-    private double computePipelineUtilization(List<Long> commandCounts, long delayNanos) {
-        PartitionSettings settings = simulation.cluster.plan.partition();
-        long entryRoundCount = 0;
-        int entryCountPerRound = settings.sliceWorkUnits();
-        double utilization = 0;
-        for (long commandCount :
-                commandCounts.stream().sorted(Comparator.reverseOrder()).toList()) {
-            entryRoundCount += 3 * commandCount;
-            entryCountPerRound += settings.maxUnappliedEntryCount();
-            utilization = Math.max(utilization, computeUtilization(entryRoundCount, entryCountPerRound, delayNanos));
-        }
-        return utilization;
     }
 
     private double computeUtilization(long requiredCount, int countPerStep, long stepNanos) {

@@ -18,7 +18,8 @@ class CapacityMonitorTest {
         "2, 32768, 400, true",
         "64, 4, 100, false",
         "64, 4, 150, false",
-        "64, 4, 190, true",
+        "64, 4, 190, false",
+        "64, 4, 240, true",
         "64, 4, 400, true"
     })
     void shouldReportOnlyALoadAboveTheCapacity(
