@@ -42,14 +42,15 @@ The checker's matcher got continuation records from the matching rules, and agre
 |---|---|---|---|---|
 | 1 | c17ff5e9 | At 8,700 orders/s, a journal round trip of 80 ms made the gateway refuse 82% in the first second, and 44% in the next two | 0 refused | 0 on 553bc9bf |
 | 2 | c17ff5e9 | A burst of 3,000 orders on an idle pair, with 20 ms to a result, had 2,744 refusals | 0 refused | 0 on 553bc9bf. With 40 ms, 1,720 are refused, which is a known issue. |
-| 3 | ec34733a | A backup failed with two voters, because both had been replaced since their subdirectories were written | Fails earlier | Fixed in 082a3934 |
-| 4 | 082a3934 | A repeated backup of over 256 MiB no longer replaced every missing archive file | Reads every file | Fixed in f8777483 |
+| 3 | ec34733a | A backup failed with two voters, because both had been replaced since their subdirectories were written | Tries only one replica | Fixed in 082a3934 |
+| 4 | 082a3934 | A repeated backup of over 256 MiB did not replace a missing archive file, and exited with 1. An exit code of 0 was predicted from the code, and did not occur in two runs | Reads every file | Replaced and restored since f8777483 |
 
 ## Changes to existing tests
 
 - The first rewrite of `PairAdmissionTest` dropped or weakened five cases whose subjects still existed, among them those of finds 1 and 2. They are back.
 - `DeadlineCheckTest` no longer shows that random seeds can fail the deadline check. Only a mutation does, which CI does not run.
 - `AdminTransportTest` tries both secrets of a rotation only with bearer tokens, although the default on one machine is now a signature.
+- `OrderBurstTest` tries up to 1,500 seeds instead of 1,005 to find the same number with a queue. Each is still checked, so it is as strict.
 - The FIX tests that logged on without the session registry now require that there is no answer. That follows the documented change.
 
 ## Not tested
