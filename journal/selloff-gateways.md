@@ -26,6 +26,22 @@ steadier. They are percent of the shards' and the collector's samples, one figur
 So the profile is flat, and **the change in CPU time per command is within the noise of these runs**. The shares suggest a gain of about 8%.
 Two further runs of the old code starved during logins and carried almost no load. One of them ended with 17,143 errors, whose kind was not recorded.
 
+## The errors of the starved run
+
+The same scenario and seed (576526293, scale 0.12) ran again with a warm-up of 8 s. The generator and all nodes shared one core from the warm-up until about
+36 s after the load's scheduled end, and then had eight cores. Each row is one run, with the generator of 1d5227e0.
+
+| Nodes | Drain timeout | Violations | Unresolved commands | Connection losses |
+|---|---|---|---|---|
+| 1d5227e0 | 30 s | 0 | 9,099 | 0 |
+| 1d5227e0 | 100 s | 0 | 0 | 188 |
+| 0.5.0 | 30 s | 0 | 233,292 | 2,498 |
+| 0.5.0 | 100 s | 0 | 0 | 1,563 |
+
+With the longer timeout, both versions drained and were verified within 13 s of regaining the cores. So the commands were queued, and no session or subscription
+was permanently stuck. A further run of 1d5227e0, starved for only 12 s, passed too. The original report is lost, but its summary fits unresolved commands:
+they count as never accepted, and it had 20,391 of those and an infinite worst second.
+
 ## Changes
 
 A loop on one thread measured each change by itself, with 3,000 streams in random order, a request of 168 bytes and an ack of 22 fields. Figures are ns of CPU time
