@@ -19,7 +19,11 @@ final class TestBooks {
     private TestBooks() {}
 
     static PairState createState(PageAllocator allocator, int orderCount) {
-        PairState state = new PairState(PAIR_ID, allocator);
+        return createState(PAIR_ID, allocator, orderCount);
+    }
+
+    static PairState createState(int pairId, PageAllocator allocator, int orderCount) {
+        PairState state = new PairState(pairId, allocator);
         UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
         new ConfigurationEntryEncoder()
                 .wrap(entry, 0)
