@@ -59,9 +59,14 @@ final class AdmissionLoad {
         void sendOrders(long orderCount) {
             for (long count = 0; count < orderCount; count++) {
                 double fraction = random.nextDouble();
-                int index = (int) (traders.size() * fraction * fraction);
-                pendingSendNanos.get(index).addLast(run.world.getMonotonicNanos());
-                traders.get(index).sendCommand(order);
+                sendOrdersToGateway((int) (traders.size() * fraction * fraction), 1);
+            }
+        }
+
+        void sendOrdersToGateway(int gatewayIndex, long orderCount) {
+            for (long count = 0; count < orderCount; count++) {
+                pendingSendNanos.get(gatewayIndex).addLast(run.world.getMonotonicNanos());
+                traders.get(gatewayIndex).sendCommand(order);
             }
         }
 

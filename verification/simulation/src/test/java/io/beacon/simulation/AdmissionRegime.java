@@ -90,6 +90,15 @@ enum AdmissionRegime {
     DISTANT_BURST(2, 512, 0, load -> measureDistantBurst(load, 5)),
     /** The same with 80 ms. */
     MORE_DISTANT_BURST(2, 512, 0, load -> measureDistantBurst(load, 20)),
+    /** 3,000 orders at once from one gateway, with 40 ms to a result, 600 ms after the same burst on another pair of the owner. */
+    DISTANT_BURST_AFTER_OTHER_PAIR(2, 512, 0, load -> {
+        load.addFlow(2).sendOrdersToGateway(0, 3_000);
+        measureChange(load, () -> {
+            delayJournalLinks(load, 10);
+            delayGatewayLinks(load, 10);
+            load.flow.sendOrdersToGateway(0, 3_000);
+        });
+    }),
     /** 10,000 orders at once, which would take 125 ms. */
     LONG_BURST(2, 64, 0, load -> measureBurst(load, 10_000)),
     /** 1.5 times the matcher's capacity of 40, with retries. */
@@ -234,12 +243,7 @@ enum AdmissionRegime {
     private static void measureDistantBurst(AdmissionLoad load, int delayMillis) {
         measureChange(load, () -> {
             delayJournalLinks(load, delayMillis);
-            for (Member gateway : load.run.cluster.catalog.getMembers(Role.GATEWAY)) {
-                load.run
-                        .world
-                        .getNetwork()
-                        .setLinkDelayNanos(load.run.source.host(), gateway.host(), delayMillis * MILLISECOND);
-            }
+            delayGatewayLinks(load, delayMillis);
             load.flow.sendOrders(3_000);
         });
     }
@@ -275,6 +279,15 @@ enum AdmissionRegime {
                     .world
                     .getNetwork()
                     .setLinkDelayNanos(load.run.source.host(), journal.host(), delayMillis * MILLISECOND);
+        }
+    }
+
+    private static void delayGatewayLinks(AdmissionLoad load, int delayMillis) {
+        for (Member gateway : load.run.cluster.catalog.getMembers(Role.GATEWAY)) {
+            load.run
+                    .world
+                    .getNetwork()
+                    .setLinkDelayNanos(load.run.source.host(), gateway.host(), delayMillis * MILLISECOND);
         }
     }
 

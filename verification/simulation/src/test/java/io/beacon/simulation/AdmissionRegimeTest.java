@@ -55,6 +55,17 @@ class AdmissionRegimeTest {
         checkPromise(refusalCount == 0, "refusalCount=" + refusalCount);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "an idle pair's credits follow only its own results, not those of the owner's other pairs",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRefuseNoOrderOfABurstThatTheOwnerServedOnAnotherPair() {
+        long refusalCount =
+                AdmissionRegime.DISTANT_BURST_AFTER_OTHER_PAIR.measureResult(1).refusalCount();
+
+        checkPromise(refusalCount == 0, "refusalCount=" + refusalCount);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "MATCHER_OVERLOAD, 37, 25, 50",
