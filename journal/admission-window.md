@@ -8,7 +8,7 @@ On separate machines, 0.5.0 refused 0.3 to 0.9% of the commands at a third of it
 throughput for the capacity. Credits were that throughput times a frozen duration, so they fell to the minimum once a result took longer. `LongRoundCreditTest` had
 16,202 of 28,800 orders refused. Two earlier prototypes, a higher threshold and a longer duration, both lengthened a real overload's queue.
 
-Three roles estimated one partition's capacity, and none of them saw a saturated journal group. Two remain: see the last section.
+Three roles estimated one partition's capacity, and none of them saw a saturated journal group. Two remain: see [What remains](#what-remains).
 
 ## Design
 
@@ -96,3 +96,47 @@ On one 32-core machine, single runs of the first committed version refused nothi
 - **Pauses of 40 ms in every 100** still refuse 5 to 8% in five of eight seeds of `DistantGatewayTest`. A low capacity then seems proven. Lowering that threshold from two thirds to 0.4 of the usual rate refuses nothing, but raises the p99 of
   `CPU_QUOTA_OVERLOAD` from 66 to 134. A stricter test for a standing queue fixed one seed, and a longer measurement none.
 - `RECEDING_JOURNAL` refuses orders that 0.5.0 accepted. A burst of 3,000 orders on an idle pair with a round trip of 40 ms loses 1,720, because only two round trips fit in its wait.
+
+## A burst on a distant idle pair
+
+**Cause.** A shard has 256 credits on an idle pair, and only that pair's results raise them, fourfold in each round trip. An order expires after 50 ms in the gateway.
+With 40 ms to a result, the shard therefore forwards two batches, 256 and 1,024, and refuses the other 1,720 of 3,000, which is the count on real processes.
+A trace of the simulator shows the same with 512 and 2,048, because its setup has raised the credits once. The expected delay stays 0, so the window is not involved.
+The `CreditPool` of 0.5.0 also started at 256, but it was per partition, so the recent results of any pair raised it.
+
+**Fix tried, not committed.** One line of `PairAdmission`:
+
+```diff
+-    private static final int INITIAL_CREDIT_COUNT = 256;
++    private static final int INITIAL_CREDIT_COUNT = 1024;
+```
+
+These are the refusals among 3,000 orders in the simulator, as means of seeds 1 to 3. The fix was not run on real processes.
+
+| Regime | 0.5.0 | e8b3d304 | With the fix |
+|---|---|---|---|
+| `DISTANT_BURST_AFTER_OTHER_PAIR`, 40 ms | 0 | 440 | 0 |
+| The same without the other pair's burst | 1,139 | 440 | 0 |
+| `MORE_DISTANT_BURST`, 80 ms | 1,646 | 1,976 | 1,081 |
+
+| Test | With the fix | Without it |
+|---|---|---|
+| `AdmissionRegimeTest` | The 40 ms burst has no refusal. `JOURNAL_OVERLOAD` fails: its p50 is 60 ms, and must be below 60 | Passes |
+| `OrderBurstTest` | `shouldRefuseNoOrderThatArrivesDuringAShortBacklog` fails at seed 518; the other 13 pass | **That test fails too, at seed 199.** The cause is unknown |
+| `PairAdmissionTest` | `shouldNeverChangeTheCreditsOfAQuietPair` fails, because it asserts the literal 256 | Passes |
+| `EvacuationTest` | Passes | Passes |
+| `LongRoundCreditTest`, `IdleSubscriptionTest`, `DistantGatewayTest` | Pass | Not run |
+
+Over seeds 1 to 6, the fix raises the p50 of `JOURNAL_OVERLOAD` from 42 to 46 ms, and its p99 from 75 to 91. It only moves the limit, to 5,120 orders in two batches,
+and it quadruples what a burst on many new pairs can send before the first measurement. Credits that follow the whole partition's results would remove the cause. That was not tried.
+
+## Saturation from the owner's report
+
+This is the uncommitted change of [What remains](#what-remains). It added 57 lines and deleted 82.
+
+- `PartitionLoad` gets `windowFull` (`BooleanType`, id 160, `sinceVersion="2"`), and `cluster.xml` goes to version 2. `LoadReporter` sets it if any journal group's `AdmissionWindow` has
+  `overloaded && 2 * lastDemandWork > getWork()`, where `lastDemandWork` is the `demandWork` of the last `endPeriod`. The second term is needed because an overload outlasts its demand.
+- `OverloadDetector.Sample` has `windowFull` instead of `offeredWorkCount`, and one method replaces `updateBacklog` and `updateStandingQueue`. It sums the time and the served work of consecutive samples
+  that have a full window and served work. A saturation starts under the existing conditions on the duration, the busy fraction and the queue delay, which exclude a shared machine and a saturated
+  journal group. It ends with the first other sample. The sums give the capacity, so one sample suffices instead of two.
+- A partition of 0.5.0 never sets the field, so it would never count as saturated during an upgrade. `choke` and `weak-source` must be timed before this is adopted.
