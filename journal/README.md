@@ -5,6 +5,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Migration and control
 
+- [Leaving a slow member](slow-members.md)
 - [Handoff: probes, one append, and no holding](handoff.md)
 - [Throttling a pair during catch-up](catch-up-throttle.md)
 - [Deciding when to move a pair](migration-policy.md)
@@ -29,6 +30,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Matching
 
+- [Records that can grow](continuation-records.md)
 - [Book layout](book-layout.md)
 - [Commands whose time grew with the book](bounded-commands.md)
 - [Matcher and replay speed](matcher-speed.md)
@@ -42,6 +44,10 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Journal and catalog
 
+- [A shorter commit, and one interval between rounds](commit-latency.md)
+- [Checkpoints in the redundancy](checkpoint-redundancy.md)
+- [Backups and replacements that do not grow with age](archive-store.md)
+- [Moving a log between journal groups](log-moves.md)
 - [Journal replication: lagging replicas copy from their peers](journal-replication.md)
 - [Journal storage: one write-ahead log, rewritten by pair](journal-storage.md)
 - [The replica's commit path](commit-path.md)
@@ -64,6 +70,8 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Sessions and admission
 
+- [One admission window](admission-window.md)
+- [Session handoff and per-pair result order](session-handoff.md)
 - [One admission controller](admission.md)
 - [Gateway admission and fairness](gateway-admission.md)
 - [What real overload found](overload.md)
@@ -86,6 +94,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Feeds
 
+- [Measuring the lag of the sink](sink-lag.md)
 - [The link from an owner to the feeds](feed-link.md)
 - [Feed storage](feed-storage.md)
 - [Subscribers of a feed that regenerates](feed-regeneration.md)
@@ -99,6 +108,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Runtime and operations
 
+- [Running only beside 0.5.0](oldest-running-level.md)
 - [Transport: node logic on the event loop, with pooled buffers](transport.md)
 - [Shared links and the write budget](shared-links.md)
 - [A budget for accepted connections](connection-budget.md)
@@ -112,6 +122,12 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Speed and scale
 
+- [Where the time goes: version 0.5.0 at full size](full-size.md)
+- [Causes of the latency and refusals on separate machines (0.5.0)](full-size-causes.md)
+- [The order path of `slice`: limits and redesigns](order-path-limits.md)
+- [One frame per shard and round](link-rows.md)
+- [Measuring on one machine what separate ones do](benchmark-measurements.md)
+- [The gateways' CPU time in a sell-off](selloff-gateways.md)
 - [Measurement log](measurements.md)
 - [Where the time goes](time-breakdown.md)
 - [Latency of `slice`: sockets, wake-ups and synchronized work](latency.md)
@@ -129,6 +145,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 
 ## Verification
 
+- [Independent tests during the development of 0.6.0](independent-tests-0.6.0.md)
 - [Whole-cluster simulation](simulation.md)
 - [The liveness check without its exclusions](liveness-check.md)
 - [The history checker](history-checker.md)
