@@ -45,6 +45,7 @@ That version was committed, and had two regressions that no regime covered. A te
 | Credits of 4 times the recent results, instead of 2 | `LONG_BURST` takes 61. With 2.25, rounding still quadruples them in a burst's first round trips |
 | Credits fall back to 256 | Each fall sent a batch to every subscriber of an idle pair. They now stay at up to 1,024 |
 | A first pause counts toward the capacity if the demand has risen too | A surge on a starved owner (`EvacuationTest`) has a p99 under 50, from 60. The table below precedes this step; nine of its regimes without refusals still have none |
+| That pause must have left a deficit | A burst's first work raised the usual rate, so the idle time before it counted as a pause, and lowered the capacity. The two bursts of `OrderBurstTest` had refusals in 11 of 1,500 seeds, and now in none |
 
 Rejected by argument: a minimum filter with a periodic drain, as in BBR, needs two round trips of 41 ms to learn a longer base delay, and gateways refuse after 50. A regression of delay on
 the work in flight finds a slope below the capacity too, by Little's law. Refusals by the owner, as in CoDel, need a new message and cost the overloaded thread.
@@ -122,7 +123,7 @@ These are the refusals among 3,000 orders in the simulator, as means of seeds 1 
 | Test | With the fix | Without it |
 |---|---|---|
 | `AdmissionRegimeTest` | The 40 ms burst has no refusal. `JOURNAL_OVERLOAD` fails: its p50 is 60 ms, and must be below 60 | Passes |
-| `OrderBurstTest` | `shouldRefuseNoOrderThatArrivesDuringAShortBacklog` fails at seed 518; the other 13 pass | **That test fails too, at seed 199.** The cause is unknown |
+| `OrderBurstTest` | `shouldRefuseNoOrderThatArrivesDuringAShortBacklog` fails at seed 518; the other 13 pass | That test failed too, at seed 199, because idle time [counted as a pause](#what-failed). The fix was not repeated after that correction |
 | `PairAdmissionTest` | `shouldNeverChangeTheCreditsOfAQuietPair` fails, because it asserts the literal 256 | Passes |
 | `EvacuationTest` | Passes | Passes |
 | `LongRoundCreditTest`, `IdleSubscriptionTest`, `DistantGatewayTest` | Pass | Not run |

@@ -181,7 +181,8 @@ final class AdmissionWindow {
     /** A pause lowers the capacity only if a queue from before it has not drained, or if the demand has risen too. */
     private void updateCapacity(double demandWork) {
         boolean paused = periodWork < usualRate * (gapNanos - ONSET_DELAY_NANOS);
-        boolean demandRisen = demandWork > deficitWork + usualRate * getDurationNanos();
+        // A gap that leaves no deficitWork was idle time, which says nothing about the capacity.
+        boolean demandRisen = deficitWork > 0 && demandWork > deficitWork + usualRate * getDurationNanos();
         boolean counted = overloaded || queued || (paused ? demandRisen : delayed);
         double decay = StrictMath.exp(-gapNanos / AVERAGE_NANOS);
         delayedWork = counted ? delayedWork * decay + periodWork : 0;
