@@ -66,21 +66,21 @@ first 100 reported a ready group without a second copy. A discarded history's ch
   A repaired copy is now published at once.
 - A first draft listed all checkpoints at the start of a backup. A hot pair would have replaced its own before their turn, so each pair is listed when it is fetched.
 
-## Open: stores slow down a repair
+## Stores slowed down a repair
 
 At commit 082a3934, seed 452 timed out after its third replacement with `it has not copied the checkpoints of pairCount=1`. The first guesses were a wait in
 `EntryVerifier` and a loop of copies. Both were wrong: each verification took under 1 ms, and the repair kept advancing.
 
 The seed sets `max_write_bytes_per_second` to 100,000, which is 2.8 of its checkpoints per second. In the 9 s before the timeout, the new replica received 24 stores, which
-alone nearly fill that limit, and started 12 copies. `TransferScheduler` gives each permit to a random transfer, so a copy's share shrinks as stores queue up. One copy
+alone nearly fill that limit, and started 12 copies. `TransferScheduler` gave each permit to a random transfer, so a copy's share shrank as stores queued up. One copy
 waited more than 5 s for its only write. The status was correct.
 
 | Order of the permits | Seed 452 with a timeout of 60 s: seconds until ready after each replacement |
 |---|---|
-| Random (current) | 1.4, 3.4, 16.6 |
+| Random | 1.4, 3.4, 16.6 |
 | Oldest transfer first | 8.4, 10.4, 35.8 |
 | Copies before stores | 2.0, 1.2, 2.8 |
 
 Each row is one run, and the runs diverge before the first replacement ends. The last order was not adopted: a repair of more than 10 s would make the stores on that replica
-time out, and with a peer down they have no other replica. A reserved share for copies would avoid that, but it has not been built or measured.
-`CheckpointRepairRateTest` is expected to fail until then: a copy that needs 0.8 s at the limit takes 7.5 s beside eight stores.
+time out, and with a peer down they have no other replica. Copies now come first in half of the rounds, which leaves stores a share too.
+`CheckpointRepairRateTest` failed before that: a copy that needs 0.8 s at the limit took 7.5 s beside eight stores.

@@ -5,6 +5,7 @@ import io.beacon.runtime.Worker;
 import io.beacon.snapshot.CheckpointServer.Transfer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -16,6 +17,7 @@ final class TransferScheduler implements Environment.Poller {
     private final Worker worker;
     private final List<Transfer> activeTransfers = new ArrayList<>();
     private final List<Transfer> waitingTransfers = new ArrayList<>();
+    private final List<Transfer> copies = new ArrayList<>();
     private long bufferBytes;
 
     /** worker runs the disk operations of the transfers. */
@@ -28,8 +30,15 @@ final class TransferScheduler implements Environment.Poller {
         waitingTransfers.add(transfer);
     }
 
+    /** Copies restore the redundancy, so together they get at least half of the write permits, however many stores run. */
+    void addCopy(Transfer transfer) {
+        copies.add(transfer);
+        addTransfer(transfer);
+    }
+
     /** The transfer's queued tasks hold its buffers, so its budget returns only once the worker has completed them. */
     void removeTransfer(Transfer transfer) {
+        copies.remove(transfer);
         waitingTransfers.remove(transfer);
         if (activeTransfers.remove(transfer)) {
             long releasedBytes = transfer.getMaxBufferBytes();
@@ -43,6 +52,9 @@ final class TransferScheduler implements Environment.Poller {
         if (activeTransfers.size() > 1) {
             // A random start shares the write rate evenly, whatever the period of the poll rounds.
             Collections.rotate(activeTransfers, random.nextInt(activeTransfers.size()));
+            if (!copies.isEmpty() && random.nextBoolean()) {
+                activeTransfers.sort(Comparator.comparing(transfer -> !copies.contains(transfer)));
+            }
         }
         boolean hasMore = false;
         for (Transfer transfer : activeTransfers) {

@@ -13,7 +13,6 @@ import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.matching.Snapshot;
 import io.beacon.runtime.Environment;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An empty server copies a checkpoint that only one peer has, under maxWriteBytesPerSecond. */
 class CheckpointRepairRateTest {
@@ -64,9 +62,6 @@ class CheckpointRepairRateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a copy gets the same share of maxWriteBytesPerSecond as each store",
-            withExceptions = BrokenPromiseException.class)
     void shouldCopyAtAThirdOfTheWriteLimitDuringEightStores() {
         long repairNanos = measureRepairNanos(PAIRS.subList(1, PAIRS.size()));
 

@@ -63,6 +63,7 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.sbe.MessageDecoderFlyweight;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -153,7 +154,10 @@ final class FrameLog implements FrameObserver {
                 }
             });
         } else if (decoder != null) {
-            String text = Messages.wrapMessage(decoder, buffer, offset).toString();
+            // A message may end before its optional text, whose length then reads as 0.
+            UnsafeBuffer paddedFrame = new UnsafeBuffer(new byte[length + 2 * Integer.BYTES]);
+            paddedFrame.putBytes(0, buffer, offset, length);
+            String text = Messages.wrapMessage(decoder, paddedFrame, 0).toString();
             LOG.info("from {}: {} length={}", host, text.replaceFirst("\\(sbeTemplateId[^)]*\\):", " "), length);
         }
     }
