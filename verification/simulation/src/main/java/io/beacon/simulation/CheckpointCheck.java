@@ -48,7 +48,7 @@ final class CheckpointCheck {
                     Choices.MILLISECOND,
                     () -> simulation.findClusterProblem() == null ? "the status is ready" : null);
             cluster.startMember(replica);
-            simulation.waitUntil("a ready cluster", Choices.MILLISECOND, simulation::findClusterProblem);
+            simulation.waitUntilReady(Choices.MILLISECOND);
             sequencesByPair.forEach((pair, expectedSequence) -> {
                 if (findReplicatedSequence(pair) < expectedSequence) {
                     throw new Violation("the status is ready after the replacement of " + replica.getName()

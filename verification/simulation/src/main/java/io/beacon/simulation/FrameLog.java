@@ -62,8 +62,8 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.sbe.MessageDecoderFlyweight;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageDecoderFlyweight;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
