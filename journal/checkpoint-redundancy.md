@@ -85,5 +85,5 @@ Each row is one run, and the runs diverge before the first replacement ends. The
 time out, and with a peer down they have no other replica. Copies now come first in half of the rounds, which leaves stores a share too.
 `CheckpointRepairRateTest` failed before that: a copy that needs 0.8 s at the limit took 7.5 s beside eight stores.
 
-With that share, 2 of 1,000 seeds still missed the 9 s, now while an owner stored a replacement. Both ask for a checkpoint every 10 entries under that limit, so their clients keep it saturated.
-The readiness check therefore allows a second timeout if the plan has a write limit and only checkpoints are missing. Every other problem keeps the 9 s. Giving a replacement the priority of a copy is untried.
+With that share, 2 of 1,000 seeds still missed the 9 s, now while an owner stored a replacement. A second timeout in the check hid that, and was withdrawn. The store of a pair that has no checkpoint on
+a server now gets the priority of a copy there. Seeds 1 to 2,000 then had one timeout, seed 1924, which is not examined. The share is one of write permits; stores can still fill the buffers that a copy needs.

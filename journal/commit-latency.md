@@ -105,3 +105,5 @@ Each is one run of the new version, unless it says otherwise.
 | `weak-source` | The same | 0.2% | 10 takeovers with a response of up to 44, and no refusal |
 | `long-tail` | The same | 18% | Worst second 60, 2 moves, and no refusal |
 | `capacity` | That and later ones, 5 runs | Up to 1.3% | First refusals at 1.4M to 2.2M commands/s |
+| `weak-source`, 3 runs alternating with 0.5.0 | cae9ddb6 | Up to 0.8% | **The slowest takeover responded in 54, 56 and 39, against 30, 37 and 43.** The cause is unknown |
+| `choke`, 3 runs | cae9ddb6 | Up to 3% | Responses of 17, 20 and 23, and no refusal |

@@ -204,7 +204,13 @@ public final class CheckpointServer {
             };
             transfer = new IncomingCheckpoint(
                     output, connection, id, request, resources.directory().createTemporaryPath(), destination);
-            output.scheduler().addTransfer(transfer);
+            // A pair's only checkpoint restores the redundancy, whereas a further one just shortens a replay.
+            if (output.settings().maxWriteBytesPerSecond() > 0
+                    && resources.directory().listUsableCheckpoints(id.pairId()).isEmpty()) {
+                output.scheduler().addRepair(transfer);
+            } else {
+                output.scheduler().addTransfer(transfer);
+            }
         }
 
         private void startCopy(Connection connection, CopyCheckpointDecoder request) {

@@ -17,7 +17,7 @@ final class TransferScheduler implements Environment.Poller {
     private final Worker worker;
     private final List<Transfer> activeTransfers = new ArrayList<>();
     private final List<Transfer> waitingTransfers = new ArrayList<>();
-    private final List<Transfer> copies = new ArrayList<>();
+    private final List<Transfer> repairs = new ArrayList<>();
     private long bufferBytes;
 
     /** worker runs the disk operations of the transfers. */
@@ -30,15 +30,15 @@ final class TransferScheduler implements Environment.Poller {
         waitingTransfers.add(transfer);
     }
 
-    /** Copies restore the redundancy, so together they get at least half of the write permits, however many stores run. */
-    void addCopy(Transfer transfer) {
-        copies.add(transfer);
+    /** Repairs restore the redundancy, so together they get at least half of the write permits, however many stores run. */
+    void addRepair(Transfer transfer) {
+        repairs.add(transfer);
         addTransfer(transfer);
     }
 
     /** The transfer's queued tasks hold its buffers, so its budget returns only once the worker has completed them. */
     void removeTransfer(Transfer transfer) {
-        copies.remove(transfer);
+        repairs.remove(transfer);
         waitingTransfers.remove(transfer);
         if (activeTransfers.remove(transfer)) {
             long releasedBytes = transfer.getMaxBufferBytes();
@@ -52,8 +52,8 @@ final class TransferScheduler implements Environment.Poller {
         if (activeTransfers.size() > 1) {
             // A random start shares the write rate evenly, whatever the period of the poll rounds.
             Collections.rotate(activeTransfers, random.nextInt(activeTransfers.size()));
-            if (!copies.isEmpty() && random.nextBoolean()) {
-                activeTransfers.sort(Comparator.comparing(transfer -> !copies.contains(transfer)));
+            if (!repairs.isEmpty() && random.nextBoolean()) {
+                activeTransfers.sort(Comparator.comparing(transfer -> !repairs.contains(transfer)));
             }
         }
         boolean hasMore = false;

@@ -48,7 +48,7 @@ final class CheckpointCheck {
                     Choices.MILLISECOND,
                     () -> simulation.findClusterProblem() == null ? "the status is ready" : null);
             cluster.startMember(replica);
-            simulation.waitUntilReady(Choices.MILLISECOND);
+            simulation.waitUntil("a ready cluster", Choices.MILLISECOND, simulation::findClusterProblem);
             sequencesByPair.forEach((pair, expectedSequence) -> {
                 if (findReplicatedSequence(pair) < expectedSequence) {
                     throw new Violation("the status is ready after the replacement of " + replica.getName()

@@ -161,27 +161,7 @@ public final class Simulation {
     }
 
     void waitUntilReady() {
-        waitUntilReady(POLL_INTERVAL_NANOS);
-    }
-
-    /** Clients can keep a plan's limit on checkpoint writes saturated. Only a wait for checkpoints under that limit gets a second timeout. */
-    void waitUntilReady(long intervalNanos) {
-        LOG.info("waiting for a ready cluster");
-        String problem = pollUntilTimeout(intervalNanos, this::findClusterProblem);
-        if (problem != null && cluster.plan.checkpoint().maxWriteBytesPerSecond() > 0 && lacksOnlyCheckpoints()) {
-            problem = pollUntilTimeout(intervalNanos, this::findClusterProblem);
-        }
-        if (problem != null) {
-            throw new Violation("timeout while waiting for a ready cluster: " + problem);
-        }
-    }
-
-    private boolean lacksOnlyCheckpoints() {
-        ClusterStatus status = cluster.callAdmin(AdminService::getStatus);
-        return status != null
-                && status.problems().stream()
-                        .allMatch(problem -> problem.contains("has not copied the checkpoints")
-                                || problem.contains("no recent checkpoint"));
+        waitUntil("a ready cluster", this::findClusterProblem);
     }
 
     @Nullable
