@@ -85,5 +85,7 @@ Each row is one run, and the runs diverge before the first replacement ends. The
 time out, and with a peer down they have no other replica. Copies now come first in half of the rounds, which leaves stores a share too.
 `CheckpointRepairRateTest` failed before that: a copy that needs 0.8 s at the limit took 7.5 s beside eight stores.
 
-With that share, 2 of 1,000 seeds still missed the 9 s, now while an owner stored a replacement. A second timeout in the check hid that, and was withdrawn. The store of a pair that has no checkpoint on
-a server now gets the priority of a copy there. Seeds 1 to 2,000 then had one timeout, seed 1924, which is not examined. The share is one of write permits; stores can still fill the buffers that a copy needs.
+With that share, 2 of 1,000 seeds still missed the 9 s, now while an owner stored a replacement. A second timeout in the check hid that, and was withdrawn. The stores of pairs without a checkpoint on a server then got the priority of copies, which left a copy too small a share.
+A rank of their own between copies and ordinary stores still failed seed 452. Copies and those stores now precede ordinary stores in seven rounds of eight.
+The share is one of write permits; stores can still fill the buffers that a copy needs.
+Seeds 1 to 2,000 then had one timeout, seed 1924, which is not examined.

@@ -78,7 +78,7 @@ public final class CheckpointCopier {
             } else if (Messages.getTemplateId(buffer, offset) == StoreCheckpointDecoder.TEMPLATE_ID) {
                 StoreCheckpointDecoder header = Messages.wrapMessage(new StoreCheckpointDecoder(), buffer, offset);
                 transfer = new IncomingCheckpoint(output, source, id, header, temporaryPath, this);
-                output.scheduler().addRepair(transfer);
+                output.scheduler().addCopy(transfer);
             } else {
                 onFailure("unexpected templateId=" + Messages.getTemplateId(buffer, offset));
             }

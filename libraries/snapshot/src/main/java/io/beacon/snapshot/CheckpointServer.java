@@ -204,10 +204,9 @@ public final class CheckpointServer {
             };
             transfer = new IncomingCheckpoint(
                     output, connection, id, request, resources.directory().createTemporaryPath(), destination);
-            // A pair's only checkpoint restores the redundancy, whereas a further one just shortens a replay.
             if (output.settings().maxWriteBytesPerSecond() > 0
                     && resources.directory().listUsableCheckpoints(id.pairId()).isEmpty()) {
-                output.scheduler().addRepair(transfer);
+                output.scheduler().addFirstStore(transfer);
             } else {
                 output.scheduler().addTransfer(transfer);
             }

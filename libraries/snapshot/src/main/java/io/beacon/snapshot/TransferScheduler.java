@@ -12,12 +12,14 @@ import java.util.random.RandomGenerator;
 /** Runs the transfers whose buffers fit a budget. Any other waits without a buffer, until its client gives up. */
 final class TransferScheduler implements Environment.Poller {
     static final long MAX_BUFFER_BYTES = 64 << 20;
+    private static final int ROUND_COUNT = 8;
 
     private final RandomGenerator random;
     private final Worker worker;
     private final List<Transfer> activeTransfers = new ArrayList<>();
     private final List<Transfer> waitingTransfers = new ArrayList<>();
-    private final List<Transfer> repairs = new ArrayList<>();
+    private final List<Transfer> copies = new ArrayList<>();
+    private final List<Transfer> firstStores = new ArrayList<>();
     private long bufferBytes;
 
     /** worker runs the disk operations of the transfers. */
@@ -30,15 +32,22 @@ final class TransferScheduler implements Environment.Poller {
         waitingTransfers.add(transfer);
     }
 
-    /** Repairs restore the redundancy, so together they get at least half of the write permits, however many stores run. */
-    void addRepair(Transfer transfer) {
-        repairs.add(transfer);
+    /** Copies restore the redundancy, so together they get at least half of the write permits, however many stores run. */
+    void addCopy(Transfer transfer) {
+        copies.add(transfer);
+        addTransfer(transfer);
+    }
+
+    /** The stores of pairs without a checkpoint on this server precede all other stores, which only shorten a replay. */
+    void addFirstStore(Transfer transfer) {
+        firstStores.add(transfer);
         addTransfer(transfer);
     }
 
     /** The transfer's queued tasks hold its buffers, so its budget returns only once the worker has completed them. */
     void removeTransfer(Transfer transfer) {
-        repairs.remove(transfer);
+        copies.remove(transfer);
+        firstStores.remove(transfer);
         waitingTransfers.remove(transfer);
         if (activeTransfers.remove(transfer)) {
             long releasedBytes = transfer.getMaxBufferBytes();
@@ -52,15 +61,27 @@ final class TransferScheduler implements Environment.Poller {
         if (activeTransfers.size() > 1) {
             // A random start shares the write rate evenly, whatever the period of the poll rounds.
             Collections.rotate(activeTransfers, random.nextInt(activeTransfers.size()));
-            if (!repairs.isEmpty() && random.nextBoolean()) {
-                activeTransfers.sort(Comparator.comparing(transfer -> !repairs.contains(transfer)));
-            }
+            prioritizeRepairs();
         }
         boolean hasMore = false;
         for (Transfer transfer : activeTransfers) {
             hasMore |= transfer.poll();
         }
         return hasMore;
+    }
+
+    /** Ordinary stores keep their random position in one round of ROUND_COUNT, so that a long repair does not make them time out. */
+    private void prioritizeRepairs() {
+        int round = copies.isEmpty() && firstStores.isEmpty() ? 0 : random.nextInt(ROUND_COUNT);
+        if (round > 0) {
+            boolean copiesFirst = round >= ROUND_COUNT / 2;
+            moveToFront(copiesFirst ? firstStores : copies);
+            moveToFront(copiesFirst ? copies : firstStores);
+        }
+    }
+
+    private void moveToFront(List<Transfer> transfers) {
+        activeTransfers.sort(Comparator.comparing(transfer -> !transfers.contains(transfer)));
     }
 
     private boolean tryActivate(Transfer transfer) {
